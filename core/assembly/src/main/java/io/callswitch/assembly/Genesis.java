@@ -5,6 +5,7 @@ import io.callswitch.backup.RestoredCluster;
 import io.callswitch.controller.ControllerGenesis;
 import io.callswitch.controller.ControllerGenesis.InitialGroup;
 import io.callswitch.feed.recovery.OffsetMap;
+import io.callswitch.protocol.ClusterSettings;
 import io.callswitch.protocol.Groups;
 import io.callswitch.protocol.proto.ClusterNode;
 import io.callswitch.protocol.proto.TokenRecord;
@@ -36,10 +37,14 @@ public final class Genesis {
         this(nodes, new ControllerGenesis(nodes, shardCount, tokens), /* restored= */ null, random);
     }
 
-    /** Creates a cluster with the content of a backup, and with {@code addedTokens}. */
+    /** Creates a cluster with the content of a backup, with {@code addedTokens}, and with the explicit values of {@code settingOverrides}. */
     public Genesis(
-            List<ClusterNode> nodes, RestoredCluster restored, List<TokenRecord> addedTokens, RandomGenerator random) {
-        this(nodes, restored.createControllerGenesis(nodes, addedTokens), restored, random);
+            List<ClusterNode> nodes,
+            RestoredCluster restored,
+            List<TokenRecord> addedTokens,
+            ClusterSettings settingOverrides,
+            RandomGenerator random) {
+        this(nodes, restored.createControllerGenesis(nodes, addedTokens, settingOverrides), restored, random);
     }
 
     private Genesis(

@@ -43,6 +43,11 @@ record RoleActivity(
     }
 
     @Override
+    public boolean lacksDiskSpaceForShards() {
+        return shards != null && disk.isLow();
+    }
+
+    @Override
     public long getDeliveredOffset() {
         return gateway == null ? getFeedOffset() : gateway.getDeliveredOffset();
     }

@@ -36,6 +36,8 @@ import io.callswitch.protocol.proto.TokenRecord;
 import io.callswitch.replication.ReplicationSettings;
 import io.callswitch.runtime.Messages;
 import io.callswitch.storage.StorageSettings;
+import io.callswitch.testing.ExpectedFailure;
+import io.callswitch.testkit.MessageInterceptor;
 import io.callswitch.testkit.SimulatedDisk;
 import io.callswitch.testkit.SimulatedMachine;
 import it.unimi.dsi.fastutil.longs.LongList;
@@ -44,6 +46,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.UUID;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -342,6 +345,107 @@ class BackupTest {
         assertThat(openSubscription(BILLING).consumerEpoch).isGreaterThan(firstEpoch);
     }
 
+    @Test
+    void takesABackupOfAClusterWhoseSettingsWaitForANodeThatNeverStarted() {
+        var genesis = new Genesis(nodes, TestCluster.SHARD_COUNT, List.of(), cluster.simulation.getRandom());
+        for (ClusterNode node : nodes) {
+            getMachine(node).crash();
+            getMachine(node).getDisk().wipe();
+            genesis.writeNode(node.getId(), getMachine(node).getDisk(), StorageSettings.createSmall());
+            cluster.seedsByNodeId.put(
+                    node.getId(), ClusterSettings.DEFAULTS.withValue(ClusterSetting.EVENT_RETENTION, 3600 * SECOND));
+        }
+        cluster.simulation.runFor(SECOND);
+        nodes.stream()
+                .map(ClusterNode::getId)
+                .filter(id -> !id.equals("switch-3"))
+                .forEach(cluster::startNode);
+        cluster.waitUntilServing();
+        traffic.createCall();
+
+        assertThat(runBackup().eventCount()).isPositive();
+
+        cluster.seedsByNodeId.clear();
+        restoreCluster();
+        assertThat(getController().getSettings().getValue(ClusterSetting.EVENT_RETENTION))
+                .isEqualTo(3600 * SECOND);
+    }
+
+    @Test
+    void refusesADirectoryFromBeforeARecoveryOfShards() {
+        long endOffset = runBackup().endOffset();
+        cluster.loseDisks(List.of("switch-1", "switch-2"));
+        cluster.recoverGroups();
+        traffic.createCall();
+
+        assertThatThrownBy(this::runBackup).hasMessageContaining("before a recovery");
+        assertThat(readWholeBackup()).isEqualTo(endOffset);
+        assertThat(listEventFiles()).isEmpty();
+    }
+
+    @Test
+    void isReadyAfterARestoreOnlyOnceItsShardsHaveRecovered() {
+        runBackup();
+        MessageInterceptor reconciliationBlocker =
+                envelope -> !(envelope.message() instanceof PublicationMessage message && message.hasReconciliation());
+        cluster.simulation.getNetwork().addInterceptor(reconciliationBlocker);
+        startRestoredNodes();
+        cluster.simulation.runFor(15 * SECOND);
+        assertThat(cluster.switchIds)
+                .noneMatch(nodeId -> cluster.getNode(nodeId).isReady());
+
+        cluster.simulation.getNetwork().removeInterceptor(reconciliationBlocker);
+        cluster.simulation.runUntil(
+                () -> cluster.switchIds.stream()
+                        .allMatch(nodeId -> cluster.getNode(nodeId).isReady()),
+                30 * SECOND);
+        cluster.simulation.runFor(1000);
+        long nowMillis = backupMachine.getWallMicros() / 1000;
+        for (int index = 0; index < 20; index++) {
+            String requestId = new UUID((nowMillis << 16) | 0x7000, Long.MIN_VALUE + index).toString();
+            TestCluster.getValue(cluster.sendCommand(
+                    "", traffic.createOriginate().setRequestId(requestId).build()));
+        }
+    }
+
+    @Test
+    @ExpectedFailure(bug = "J18", message = "revoked token")
+    void refusesATokenThatWasRevokedAfterTheBackup() {
+        TokenRecord token = TokenRegistry.createRecord("secret", "finance", List.of(Scope.EVENTS), 1);
+        for (TokenRecord added : List.of(token, TokenRegistry.createRecord("admin", "ops", List.of(Scope.ADMIN), 1))) {
+            cluster.<Long>waitForValue(callback -> getController().getAdmin().addToken(added, callback));
+        }
+        runBackup();
+        cluster.<Long>waitForValue(callback -> getController().getAdmin().revokeToken(token.getTokenId(), callback));
+
+        restoreCluster();
+
+        assertThat(getController().getTokens().authenticate("secret"))
+                .as("revoked token")
+                .isNull();
+    }
+
+    @Test
+    @ExpectedFailure(bug = "recovery-17", message = "Expecting code to raise a throwable")
+    void refusesADirectoryFromBeforeARollbackWhoseOffsetsHaveExpired() {
+        setRetention(60 * SECOND);
+        Map<String, SimulatedDisk.Backup> snapshots = new LinkedHashMap<>();
+        nodes.forEach(
+                node -> snapshots.put(node.getId(), getMachine(node).getDisk().createBackup()));
+        traffic.createCall();
+        long endOffset = runBackup().endOffset();
+        nodes.forEach(node -> getMachine(node).crash());
+        cluster.simulation.runFor(SECOND);
+        snapshots.forEach(cluster::restoreDisk);
+        cluster.waitUntilServing();
+        cluster.delivered.clearEvents();
+        Stream.generate(traffic::createCall).limit(5).forEach(_ -> cluster.simulation.runFor(SECOND));
+        cluster.simulation.runUntil(() -> getFeed().getFloorOffset() >= endOffset, 120 * SECOND);
+        cluster.simulation.runFor(SECOND);
+
+        assertThatThrownBy(this::runBackup).hasMessageContaining("rolled back");
+    }
+
     /** Returns the conference id. */
     private String addParticipant(String targetId) {
         Command join = traffic.createCommand(Command.Type.CONFERENCE)
@@ -394,6 +498,7 @@ class BackupTest {
                 nodes,
                 new RestoredCluster(backupDisk, backupMachine.getWallMicros()),
                 List.of(),
+                ClusterSettings.DEFAULTS,
                 cluster.simulation.getRandom());
         for (ClusterNode node : nodes) {
             SimulatedMachine machine = getMachine(node);

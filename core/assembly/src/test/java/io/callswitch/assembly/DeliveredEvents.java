@@ -38,6 +38,11 @@ final class DeliveredEvents implements FeedListener {
         }
     }
 
+    /** For a test in which an undetected rollback gives the same offsets to other events. */
+    void clearEvents() {
+        eventsByOffset.clear();
+    }
+
     boolean hasCall(String callId) {
         return eventsByOffset.values().stream()
                 .anyMatch(event -> event.getCallId().equals(callId));

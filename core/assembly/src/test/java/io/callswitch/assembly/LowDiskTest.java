@@ -3,8 +3,9 @@ package io.callswitch.assembly;
 import static io.callswitch.assembly.TestCluster.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.callswitch.protocol.ErrorCode;
+import io.callswitch.protocol.proto.Command;
 import io.callswitch.replication.ReplicationSettings;
-import io.callswitch.testing.ExpectedFailure;
 import org.junit.jupiter.api.Test;
 
 class LowDiskTest {
@@ -12,7 +13,6 @@ class LowDiskTest {
     private final TestTraffic traffic = new TestTraffic(cluster);
 
     @Test
-    @ExpectedFailure(bug = "storage-5", message = "not to contain")
     void switchNodeLeadsNoShardWhileItsDiskIsBelowTheReserve() {
         var machine = cluster.simulation.getMachine("switch-1");
         var disk = machine.getDisk();
@@ -29,5 +29,22 @@ class LowDiskTest {
         cluster.simulation.runFor(30 * SECOND);
         assertThat(cluster.getOwnerIds()).contains("switch-1");
         traffic.verifyAndEndCalls();
+    }
+
+    @Test
+    void refusesNewCallsButServesLiveOnesWhileEverySwitchDiskIsBelowTheReserve() {
+        String callId = traffic.createCall().getCallId();
+        for (String nodeId : cluster.switchIds) {
+            var machine = cluster.simulation.getMachine(nodeId);
+            long reserveBytes = (long) machine.getProcess().getMetrics().getValue("disk_reserve_bytes");
+            machine.getDisk().setCapacityBytes(machine.getDisk().getUsedBytes() + reserveBytes * 3 / 4);
+        }
+        cluster.simulation.runFor(3 * SECOND);
+
+        assertThat(TestCluster.getErrorCode(
+                        cluster.sendCommand("", traffic.createOriginate().build())))
+                .isEqualTo(ErrorCode.OVERLOADED);
+        TestCluster.getValue(cluster.sendCommand(
+                callId, traffic.createCommand(Command.Type.HANGUP).build()));
     }
 }

@@ -13,6 +13,8 @@ import io.callswitch.feed.Subscription;
 import io.callswitch.feed.SubscriptionKey;
 import io.callswitch.feed.proto.Filter;
 import io.callswitch.protocol.CallIds;
+import io.callswitch.protocol.ClusterSetting;
+import io.callswitch.protocol.ClusterSettings;
 import io.callswitch.protocol.ErrorCode;
 import io.callswitch.protocol.Result;
 import io.callswitch.protocol.proto.CallState;
@@ -340,6 +342,42 @@ class RecoveryTest {
         assertThat(getErrorCode(cluster.executePlan(planId))).isEqualTo(ErrorCode.INVALID_STATE);
         assertThat(getErrorCode(cluster.executePlan(cluster.readPlan().getId())))
                 .isEqualTo(ErrorCode.INVALID_STATE);
+    }
+
+    @Test
+    void servesNewEventsFromAGatewayThatRanThroughARecoveryOfAnEmptyFeed() {
+        setRetention(SECOND);
+        traffic.runActions(200);
+        simulation.runFor(10 * SECOND);
+        setRetention(3600 * SECOND);
+        assertThat(cluster.readFeed("gateway-4")).isEmpty();
+        cluster.switchIds.forEach(
+                nodeId -> cluster.getNode(nodeId).getReplication().getLogs().forEach(ReplicatedLog::requestSnapshot));
+        simulation.runFor(10 * SECOND);
+        simulation.getMachine("gateway-4").pause();
+        cluster.loseDisks(List.of("gateway-1", "gateway-2", "gateway-3"));
+        simulation.runFor(10 * SECOND);
+        var recovery = cluster.getNode("switch-1").getController().getRecovery();
+        RecoveryPlan plan = cluster.waitForCallback(callback -> recovery.readPlan(/* forced= */ false, callback));
+        assertThat(plan.groups())
+                .extracting(RecoveryPlan.LostGroup::commitIndex)
+                .containsExactly(0L);
+        cluster.<RecoveryPlan>waitForValue(
+                callback -> recovery.executePlan(plan.getId(), /* forced= */ false, callback));
+        simulation.runFor(10 * SECOND);
+
+        simulation.getMachine("gateway-4").resume();
+        cluster.waitUntilServing();
+        traffic.createCall();
+        simulation.runFor(5 * SECOND);
+
+        assertThat(cluster.readFeed("gateway-4")).isNotEmpty().isEqualTo(cluster.readFeed("gateway-1"));
+    }
+
+    private void setRetention(long micros) {
+        var settings = ClusterSettings.DEFAULTS.withValue(ClusterSetting.EVENT_RETENTION, micros);
+        cluster.<Long>waitForValue(
+                callback -> cluster.getEntryNode().getController().getAdmin().changeSettings(settings, callback));
     }
 
     /** Returns the conference id. */

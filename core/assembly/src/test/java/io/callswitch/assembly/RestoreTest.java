@@ -15,9 +15,11 @@ import io.callswitch.protocol.proto.Command;
 import io.callswitch.protocol.proto.CommandResult;
 import io.callswitch.protocol.proto.Event;
 import io.callswitch.protocol.proto.EventType;
+import io.callswitch.replication.ReplicatedLog;
 import io.callswitch.replication.ReplicationSettings;
 import io.callswitch.replication.proto.RecoveryCause;
 import io.callswitch.storage.StorageSettings;
+import io.callswitch.testing.ExpectedFailure;
 import io.callswitch.testkit.SimulatedDisk;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -316,6 +318,36 @@ class RestoreTest {
                 cluster.waitForCallback(callback -> getRecovery().executePlan(planId, /* forced= */ true, callback));
 
         assertThat(getErrorCode(repetition)).isEqualTo(ErrorCode.INVALID_STATE);
+    }
+
+    @Test
+    @ExpectedFailure(bug = "recovery-7", message = "events of the copies")
+    void keepsTheEventsOfCopiesWhoseSegmentsAreOlderThanTheirLogs() {
+        createAndEndCalls(20);
+        List<String> oldestCallIds = cluster.readFeed("gateway-1").stream()
+                .limit(5)
+                .map(Event::getCallId)
+                .toList();
+        createAndEndCalls(200);
+        cluster.gatewayIds.forEach(
+                nodeId -> cluster.getNode(nodeId).getReplication().getLogs().forEach(ReplicatedLog::requestSnapshot));
+        cluster.simulation.runFor(60 * SECOND);
+        stopNodes(nodeIds);
+        for (String nodeId : cluster.gatewayIds) {
+            SimulatedDisk disk = getDisk(nodeId);
+            disk.listFiles().stream()
+                    .filter(path -> path.endsWith(".segment"))
+                    .skip(1)
+                    .forEach(disk::delete);
+        }
+
+        startFromCopies(copyDisks(nodeIds));
+        cluster.recoverGroups();
+
+        assertThat(cluster.readFeed("gateway-1"))
+                .as("events of the copies")
+                .extracting(Event::getCallId)
+                .containsAll(oldestCallIds);
     }
 
     private RecoveryPlan recoverGroups(boolean forced) {

@@ -70,6 +70,7 @@ public final class BackupSource {
     private void readChunk(long afterOffset, Consumer<Result<byte[]>> callback) {
         var chunk = EventChunk.newBuilder()
                 .setOrigin(getOrigin())
+                .setGeneration(replication.getRecovery().getLatestGeneration())
                 .setFloorOffset(feed.getFloorOffset())
                 .setEndOffset(feed.getEndOffset());
         long retainedOffset = Math.clamp(afterOffset, chunk.getFloorOffset(), chunk.getEndOffset());
@@ -93,7 +94,7 @@ public final class BackupSource {
 
     private void captureState(
             LiveCallsSnapshot liveCalls, SegmentLineage floorLineage, Consumer<Result<byte[]>> callback) {
-        if (!controller.hasCurrentSettings() || !feed.isAvailable() || liveCalls.offset() > feed.getEndOffset()) {
+        if (!controller.hasCurrentState() || !feed.isAvailable() || liveCalls.offset() > feed.getEndOffset()) {
             callback.accept(Result.ofError(
                     ErrorCode.UNAVAILABLE, "This gateway has not caught up with the controller and the feed."));
             return;
@@ -108,7 +109,7 @@ public final class BackupSource {
                         .getGeneration())
                 .setShardCount(controller.getShardCount())
                 .addAllTokens(controller.getState().getTokensList())
-                .addAllSettings(controller.getState().getSettingsList())
+                .addAllSettings(controller.encodeSettings())
                 .setFloorLineage(floorLineage)
                 .setLiveCallsOffset(liveCalls.offset());
         Supplier<ByteString> snapshot = feed.captureSnapshot();

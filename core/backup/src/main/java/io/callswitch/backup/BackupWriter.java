@@ -49,6 +49,7 @@ public final class BackupWriter {
     public Summary writeBackup(LongConsumer progressListener) {
         EventChunk bounds = parseChunk(cluster.readEvents(MAX_OFFSET));
         adoptOrigin(bounds.getOrigin());
+        rejectEarlierGeneration(bounds.getGeneration());
         rejectRollback();
         copyEvents(bounds.getFloorOffset(), bounds.getEndOffset(), progressListener);
         for (int attempt = 0; attempt < MAX_STATE_ATTEMPTS; attempt++) {
@@ -95,6 +96,19 @@ public final class BackupWriter {
                             ? " from before a recovery"
                             : ", but this is cluster " + clusterOrigin.getClusterId())
                     + ". Use a new directory.");
+        }
+    }
+
+    /** A recovery of the controller or of shards keeps the origin, but may have lost what the directory still has. */
+    private void rejectEarlierGeneration(int generation) {
+        if (generation > 0
+                && directory.disk().exists(BackupDirectory.STATE_NAME)
+                && directory
+                                .readLastRecord(BackupDirectory.STATE_NAME, BackupState.parser())
+                                .getGeneration()
+                        < generation) {
+            throw new BackupException("The directory holds a backup of cluster " + origin.getClusterId()
+                    + " from before a recovery. Use a new directory.");
         }
     }
 

@@ -18,6 +18,7 @@ import io.callswitch.feed.proto.OffsetHistory;
 import io.callswitch.feed.proto.SubscriptionState;
 import io.callswitch.feed.recovery.OffsetMap;
 import io.callswitch.feed.segment.SegmentImporter;
+import io.callswitch.protocol.ClusterSettings;
 import io.callswitch.protocol.EventBlockBuilder;
 import io.callswitch.protocol.proto.ClusterNode;
 import io.callswitch.protocol.proto.Event;
@@ -82,10 +83,15 @@ public final class RestoredCluster {
         return endedCallCount;
     }
 
-    public ControllerGenesis createControllerGenesis(List<ClusterNode> nodes, List<TokenRecord> addedTokens) {
+    public ControllerGenesis createControllerGenesis(
+            List<ClusterNode> nodes, List<TokenRecord> addedTokens, ClusterSettings settingOverrides) {
         List<TokenRecord> tokens = Stream.concat(state.getTokensList().stream(), addedTokens.stream())
                 .toList();
-        return new ControllerGenesis(nodes, state.getShardCount(), tokens, state.getSettingsList());
+        return new ControllerGenesis(
+                nodes,
+                state.getShardCount(),
+                tokens,
+                ControllerGenesis.overrideSettings(state.getSettingsList(), settingOverrides));
     }
 
     public ByteString encodeFeedSnapshot() {

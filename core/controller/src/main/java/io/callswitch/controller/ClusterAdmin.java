@@ -9,7 +9,6 @@ import io.callswitch.protocol.ErrorCode;
 import io.callswitch.protocol.ProblemException;
 import io.callswitch.protocol.Result;
 import io.callswitch.protocol.proto.ClusterNode;
-import io.callswitch.protocol.proto.Role;
 import io.callswitch.protocol.proto.Scope;
 import io.callswitch.protocol.proto.TokenRecord;
 import io.callswitch.runtime.Environment;
@@ -174,17 +173,13 @@ public final class ClusterAdmin {
         return ControllerChange.newBuilder().addRevokedTokenIds(tokenId);
     }
 
-    /** Refuses with {@code refusalCode} if {@code edit} would end the streams of the only gateway that serves. */
+    /** Refuses with {@code refusalCode} if {@code edit} would end the streams of the only gateway that serves, or take a shard offline. */
     private void evacuateNode(
             String nodeId,
             ErrorCode refusalCode,
             UnaryOperator<Topology> edit,
             Completion completion,
             Consumer<Result<Long>> callback) {
-        if (!Topologies.listIds(replica.getTopology(), Role.GATEWAY).contains(nodeId)) {
-            changeTopology(edit, completion, callback);
-            return;
-        }
         collector.collectReports(reports -> changeTopology(
                 topology -> {
                     Topology result = edit.apply(topology);
@@ -193,6 +188,12 @@ public final class ClusterAdmin {
                                 refusalCode,
                                 "node " + nodeId
                                         + " is the only gateway that serves streams; start, undrain or add another first");
+                    }
+                    if (NodeReports.isLastServingVoter(nodeId, topology, reports)) {
+                        throw new ProblemException(
+                                refusalCode,
+                                "node " + nodeId
+                                        + " is the only running, undrained voter of a shard; start or undrain another switch node first");
                     }
                     return result;
                 },

@@ -5,6 +5,7 @@ import io.callswitch.controller.proto.ControllerMessage;
 import io.callswitch.controller.proto.ControllerState;
 import io.callswitch.controller.proto.Member;
 import io.callswitch.controller.proto.NodeReport;
+import io.callswitch.controller.proto.SettingValue;
 import io.callswitch.controller.proto.Topology;
 import io.callswitch.controller.recovery.ClusterRecovery;
 import io.callswitch.protocol.ClusterSettings;
@@ -193,8 +194,19 @@ public final class Controller implements ClusterView {
 
     @Override
     public boolean hasCurrentSettings() {
+        return clusterSettings.isSeeded() && hasCurrentState();
+    }
+
+    /** Returns whether the node has caught up with the controller's leader. */
+    public boolean hasCurrentState() {
         ReplicatedLog log = replication.getLog(Groups.CONTROLLER);
-        return clusterSettings.isSeeded() && log != null && log.isCaughtUp();
+        return log != null && log.isCaughtUp();
+    }
+
+    /** Returns the replicated settings, and this node's explicit seeds for those that have no value yet. */
+    public List<SettingValue> encodeSettings() {
+        return SettingsRegistry.mergeValues(
+                clusterSettings.encodeLocalSeeds(), getState().getSettingsList());
     }
 
     @Override
@@ -317,6 +329,7 @@ public final class Controller implements ClusterView {
         }
         tokenLoader.updateRegistry(nowMicros, isOnline());
         health.onTick(activity, isReady(), nowMicros);
+        local.setDiskLow(activity.lacksDiskSpaceForShards());
         local.updateAvailability();
         submitter.onTick(nowMicros);
         collector.onTick(nowMicros);

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.callswitch.controller.proto.ControllerChange;
 import io.callswitch.controller.proto.ControllerState;
 import io.callswitch.controller.proto.SettingValue;
+import io.callswitch.protocol.ClusterSettings;
 import io.callswitch.protocol.proto.ClusterNode;
 import io.callswitch.protocol.proto.TokenRecord;
 import io.callswitch.storage.Storage;
@@ -24,6 +25,11 @@ public final class ControllerGenesis {
                 .addAllAddedTokens(tokens)
                 .addAllSettings(settings)
                 .build();
+    }
+
+    /** Returns {@code storedValues}, with the explicit values of {@code overrides} in place of theirs. */
+    public static List<SettingValue> overrideSettings(List<SettingValue> storedValues, ClusterSettings overrides) {
+        return SettingsRegistry.mergeValues(storedValues, SettingsRegistry.encodeValues(overrides));
     }
 
     /** Returns the first payload of the controller's log. */

@@ -55,6 +55,7 @@ final class LocalAvailability {
     private List<String> publisherIds = List.of();
 
     private boolean drained;
+    private boolean diskLow;
     private boolean stopping;
     private boolean handingOff;
     private boolean refusingStreams;
@@ -117,6 +118,11 @@ final class LocalAvailability {
         return mover.listRecentHandoffs(environment.scheduler().getMonotonicMicros());
     }
 
+    /** While {@code diskLow}, the node counts as degraded, which moves its shards to other voters. */
+    void setDiskLow(boolean diskLow) {
+        this.diskLow = diskLow;
+    }
+
     void startStopping() {
         stopping = true;
         updateAvailability();
@@ -144,7 +150,7 @@ final class LocalAvailability {
         boolean skipsGroupScan = nowMicros < nextGroupScanMicros;
         availability = Availability.newBuilder()
                 .setDraining(stopping || drained)
-                .setDegraded(health.getHealth() == Health.DEGRADED)
+                .setDegraded(health.getHealth() == Health.DEGRADED || diskLow)
                 .setRecovering(health.getHealth() == Health.RECOVERING)
                 .setLinkedSwitchCount(checkPublisherLinks(nowMicros))
                 .setOnline(SwitchMajority.isOnline(topology, replication::isReachable))
@@ -163,7 +169,7 @@ final class LocalAvailability {
         refusingStreams = availability.getDraining() || (avoidsWork && hasBetterGateways());
         peers.announceAvailability(availability, gatewayIds, nowMicros);
         if (!availability.equals(previous) || refusingStreams != refusedStreams) {
-            replication.setAvoidLeadership(avoidsWork);
+            replication.setAvoidLeadership(avoidsWork || diskLow);
             changeListener.run();
         }
         updateFeedTrial(nowMicros);

@@ -23,6 +23,11 @@ public interface NodeActivity {
         return true;
     }
 
+    /** Returns whether the node has the switch role, and its free disk space is below the reserve. */
+    default boolean lacksDiskSpaceForShards() {
+        return false;
+    }
+
     /** Returns the last offset that the node has sent to its live streams. */
     default long getDeliveredOffset() {
         return getFeedOffset();

@@ -5,12 +5,14 @@ import io.callswitch.controller.proto.GroupPlacement;
 import io.callswitch.controller.proto.Member;
 import io.callswitch.controller.proto.NodeReport;
 import io.callswitch.controller.proto.Topology;
+import io.callswitch.controller.proto.VoterSet;
 import io.callswitch.protocol.Groups;
 import io.callswitch.protocol.proto.Role;
 import io.callswitch.replication.ReplicatedLog;
 import io.callswitch.replication.ReplicatedLog.MemberStatus;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -27,6 +29,7 @@ final class NodeReports {
         Set<String> memberIds = new TreeSet<>();
         Set<String> requiredVoterIds = new TreeSet<>();
         Set<String> unavailableVoterIds = new TreeSet<>();
+        Set<VoterSet> shardVoterSets = new LinkedHashSet<>();
         for (ReplicatedLog log : logs) {
             if (Groups.isShard(log.getGroupId())) {
                 report.setReplicaCount(report.getReplicaCount() + 1);
@@ -37,6 +40,15 @@ final class NodeReports {
                 members.stream()
                         .filter(member -> member.voter() || log.getGroupId() != Groups.CONTROLLER)
                         .forEach(member -> memberIds.add(member.nodeId()));
+                if (Groups.isShard(log.getGroupId())) {
+                    shardVoterSets.add(VoterSet.newBuilder()
+                            .addAllNodeIds(members.stream()
+                                    .filter(MemberStatus::voter)
+                                    .map(MemberStatus::nodeId)
+                                    .sorted()
+                                    .toList())
+                            .build());
+                }
                 requiredVoterIds.addAll(findRequiredVoters(members, topology));
                 members.stream()
                         .filter(member -> member.voter() && !isAvailable(member, topology))
@@ -44,6 +56,7 @@ final class NodeReports {
             }
         }
         return report.addAllMemberIds(memberIds)
+                .addAllShardVoterSets(shardVoterSets)
                 .addAllRequiredVoterIds(requiredVoterIds)
                 .addAllUnavailableVoterIds(unavailableVoterIds);
     }
@@ -101,6 +114,16 @@ final class NodeReports {
                 + (awaitedIds.isEmpty()
                         ? ""
                         : " while " + String.join(" or ", awaitedIds) + " is unreachable, drained or catching up");
+    }
+
+    /** Returns whether the node is the only running, undrained voter of a shard. The placement may name voters that never ran. */
+    static boolean isLastServingVoter(String nodeId, Topology topology, Map<String, NodeReport> reports) {
+        return reports.values().stream()
+                .flatMap(report -> report.getShardVoterSetsList().stream())
+                .anyMatch(voters -> voters.getNodeIdsList().stream()
+                        .filter(id -> reports.containsKey(id) && !Topologies.isDrained(topology, id))
+                        .toList()
+                        .equals(List.of(nodeId)));
     }
 
     /** Returns the gateways that accept streams. */

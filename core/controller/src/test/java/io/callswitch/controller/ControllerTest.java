@@ -269,6 +269,27 @@ class ControllerTest {
         assertThat(status.nodes()).extracting(ClusterStatus.NodeStatus::state).containsOnly(State.CATCHING_UP);
     }
 
+    @Test
+    void refusesToEvacuateTheLastServingVoterOfAShard() {
+        cluster = new ControllerCluster(3);
+        cluster.simulation.runFor(3_000_000);
+        for (int number : List.of(4, 5, 6)) {
+            assertSuccess(
+                    callback -> cluster.getAdmin(1).putNode(PlacementPlannerTest.createNode(number, number), callback));
+        }
+        cluster.getAdmin(1).removeNode("switch-2", _ -> {});
+        cluster.getAdmin(1).removeNode("switch-3", _ -> {});
+        cluster.simulation.runFor(10_000_000);
+
+        assertError(ErrorCode.UNAVAILABLE, callback -> cluster.getAdmin(1).removeNode("switch-1", callback));
+        assertError(ErrorCode.INVALID_STATE, callback -> cluster.getAdmin(1).drainNode("switch-1", callback));
+        assertThat(cluster.controllers.get(1).isDraining()).isFalse();
+
+        List.of(4, 5, 6).forEach(cluster::startNode);
+        cluster.simulation.runFor(30_000_000);
+        assertSuccess(callback -> cluster.getAdmin(4).removeNode("switch-1", callback));
+    }
+
     private void assertSuccess(Consumer<Consumer<Result<Long>>> operation) {
         assertThat(cluster.waitForResult(operation)).isInstanceOf(Result.Success.class);
     }

@@ -204,6 +204,7 @@ final class FeedStateMachine implements StateMachine {
     public void onRemoved() {
         log = null;
         leader = null;
+        store.resetFloor();
         replaceState(FeedSnapshot.getDefaultInstance());
     }
 

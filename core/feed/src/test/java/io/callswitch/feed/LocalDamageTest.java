@@ -121,6 +121,24 @@ class LocalDamageTest {
         cluster.runUntil(() -> cluster.getFeed("gateway-1").getFloorOffset() > 0);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {0, 50, 100})
+    void replicaCopiesTheEventsOfAnUnreadableSector(int positionPercent) {
+        publishCalls();
+        SimulatedDisk disk = cluster.getMachine("gateway-4").getDisk();
+        List<String> paths = disk.listFiles().stream()
+                .filter(path -> path.endsWith(".segment"))
+                .toList();
+        for (String path : List.of(paths.getLast(), paths.get(1))) {
+            cluster.getMachine("gateway-4").crash();
+            disk.setUnreadable(path, (disk.findDataEnd(path) - 1) * positionPercent / 100);
+
+            cluster.startNodes();
+
+            assertEventsRetainedAfter(0);
+        }
+    }
+
     private void publishCalls() {
         for (int count = 0; count < 2000; count++) {
             cluster.script.endCall(cluster.script.createCall(count % 4));

@@ -110,7 +110,7 @@ final class IndexFiles {
     private long[] readPage(String name, int pageIndex) {
         ByteBuffer buffer = ByteBuffer.allocate(PAGE_BYTES);
         try (DiskFile file = disk.openFile(toPath(name))) {
-            file.read((long) pageIndex * PAGE_BYTES, buffer);
+            file.readOrZeroFill((long) pageIndex * PAGE_BYTES, buffer);
         }
         if (buffer.flip().remaining() < Integer.BYTES || buffer.getInt() != computeChecksum(name, pageIndex, buffer)) {
             throw new CorruptIndexException(name, pageIndex);

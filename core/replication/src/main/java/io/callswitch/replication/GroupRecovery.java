@@ -11,6 +11,9 @@ public interface GroupRecovery {
     /** Describes each stored replica, including those that a recovery has closed. */
     StorageReport inspectStorage();
 
+    /** Returns the generation of the latest recovery of any group, or 0. */
+    int getLatestGeneration();
+
     /**
      * Saves {@code reservation}, unless its generation or a later one is reserved or in use. Runs {@code callback} once
      * the reservation that {@link #inspectStorage} returns is durable.

@@ -107,6 +107,11 @@ public final class ShardHost implements StateMachine.Factory {
         return (int) owners.values().stream().filter(ShardOwner::isRecovering).count();
     }
 
+    /** Returns whether any replica's shard has yet to finish a recovery. */
+    public boolean hasRecoveringReplica() {
+        return replicas.values().stream().anyMatch(ShardReplica::isRecovering);
+    }
+
     /** Returns the delay that all trunks observe at this node. */
     public long getTrunkDelayMicros() {
         return node.trunks().getMinRoundTripMicros();

@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.callswitch.runtime.Disk;
 import io.callswitch.runtime.DiskFile;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.HexFormat;
 import java.util.List;
@@ -22,6 +24,10 @@ final class DataDirectory {
     private static final Logger LOGGER = LoggerFactory.getLogger(DataDirectory.class);
     private static final Pattern SEGMENT_NAME = Pattern.compile("0{7}[01][0-9a-f]{8}");
 
+    /** The top-level names that a node writes, including those of {@link FileBinding}, the event store and the history index. */
+    private static final Pattern DATA_NAME =
+            Pattern.compile("identity(\\.tmp)?|wal|snapshots|events|history|bound|binding(\\.tmp|-[0-9a-f-]{36})");
+
     private DataDirectory() {}
 
     static String getSegmentPath(long segmentNumber) {
@@ -33,6 +39,25 @@ final class DataDirectory {
                 .filter(SEGMENT_NAME.asMatchPredicate())
                 .map(HexFormat::fromHexDigitsToLong)
                 .toList();
+    }
+
+    /**
+     * Throws an {@link UncheckedIOException} if no node has used the directory and it holds other files, so that even a name
+     * such as {@code history} may be another program's. Volumes and file systems add hidden files, which do not count.
+     */
+    static void rejectForeignDirectory(Disk disk) {
+        if (disk.exists(IDENTITY) || disk.exists(QUARANTINE + "/1")) {
+            return;
+        }
+        for (String name : disk.listDirectory("")) {
+            if (!name.startsWith(".")
+                    && !name.equals(QUARANTINE)
+                    && !DATA_NAME.matcher(name).matches()) {
+                String message = "The data directory has no identity file, and holds \"" + name
+                        + "\", which is not a node's. Set data_dir to the node's own directory or an empty one.";
+                throw new UncheckedIOException(message, new IOException(message));
+            }
+        }
     }
 
     static boolean isEmpty(Disk disk) {
@@ -105,7 +130,7 @@ final class DataDirectory {
 
     private static List<String> listDataNames(Disk disk) {
         return disk.listDirectory("").stream()
-                .filter(name -> !name.equals(QUARANTINE))
+                .filter(DATA_NAME.asMatchPredicate())
                 .toList();
     }
 }

@@ -2,6 +2,7 @@ package io.callswitch.storage;
 
 import io.callswitch.runtime.Disk;
 import io.callswitch.runtime.DiskFile;
+import io.callswitch.runtime.UnreadableDataException;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.zip.CRC32C;
@@ -32,12 +33,21 @@ final class DiskIo {
     static ByteBuffer readFully(DiskFile file, long position, ByteBuffer target) {
         for (int offset = 0; offset < target.limit(); offset += CHUNK_BYTES) {
             int length = Math.min(CHUNK_BYTES, target.limit() - offset);
-            if (file.read(position + offset, target.slice(offset, length)) != length) {
+            if (readChunk(file, position + offset, target.slice(offset, length)) != length) {
                 throw new CorruptionException("file of size %d has no %d bytes at position %d"
                         .formatted(file.getSize(), target.limit(), position));
             }
         }
         return target;
+    }
+
+    /** Zeros in place of a bad sector could pass for a torn tail, so it always counts as corruption. */
+    private static int readChunk(DiskFile file, long position, ByteBuffer target) {
+        try {
+            return file.read(position, target);
+        } catch (UnreadableDataException cause) {
+            throw new CorruptionException(String.valueOf(cause.getMessage()), cause);
+        }
     }
 
     static int computeChecksum(ByteBuffer buffer, int offset, int length) {

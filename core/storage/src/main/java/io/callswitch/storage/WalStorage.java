@@ -203,6 +203,7 @@ public final class WalStorage implements Storage {
     }
 
     private Recovery.Result recoverOrFormat() {
+        DataDirectory.rejectForeignDirectory(disk);
         if (DataDirectory.isEmpty(disk)) {
             format(disk, drawStorageId());
         }

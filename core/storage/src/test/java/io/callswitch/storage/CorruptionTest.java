@@ -192,6 +192,53 @@ class CorruptionTest {
         assertThat(fixture.simulation.getFailures()).isEmpty();
     }
 
+    @Test
+    void rebuildsAfterUnreadableSectorInAnyFile() {
+        for (String path : dataPaths) {
+            restoreBackup();
+            disk.setUnreadable(path, disk.findDataEnd(path) - 1);
+
+            assertEmptyWithNewId(fixture.recover());
+            assertThat(disk.exists("quarantine/1/" + path)).isTrue();
+        }
+    }
+
+    @Test
+    void refusesDirectoryWithForeignFilesAndNoIdentity() {
+        fixture.machine.crash();
+        disk.wipe();
+        disk.createDirectory("history");
+        disk.openFile("history/2026.csv").close();
+        disk.openFile("report.txt").close();
+        disk.syncDirectory("");
+
+        assertThatThrownBy(fixture::recover).hasStackTraceContaining("report.txt");
+        assertThat(disk.listDirectory("")).containsExactly("history", "report.txt");
+    }
+
+    @Test
+    void formatsDirectoryThatHoldsOnlyHiddenFiles() {
+        fixture.machine.crash();
+        disk.wipe();
+        disk.openFile(".keep").close();
+        disk.syncDirectory("");
+
+        assertEmptyWithNewId(fixture.recover());
+        assertThat(disk.listDirectory("")).contains(".keep").doesNotContain("quarantine");
+    }
+
+    @Test
+    void quarantinesOnlyTheFilesOfTheNode() {
+        FileBinding.renewBinding(disk);
+        disk.createDirectory("history");
+        disk.openFile("node.yaml").close();
+        disk.syncDirectory("");
+        disk.flipBit("identity", 3, 0);
+
+        assertEmptyWithNewId(fixture.recover());
+        assertThat(disk.listDirectory("")).containsExactly("identity", "node.yaml", "quarantine", "snapshots", "wal");
+    }
+
     /** Truncates a file, or overwrites a range with zeros, noise or another range of the log. */
     private void damageRandomFile() {
         String path = dataPaths.get(random.nextInt(dataPaths.size()));

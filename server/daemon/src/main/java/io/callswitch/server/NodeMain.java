@@ -36,6 +36,10 @@ public final class NodeMain {
      * @throws UncheckedIOException if a port, a TLS file or a directory is unusable
      */
     public static void runNode(List<Path> configFiles) {
+        ProcessLifecycle.startAndRunUntilTerminated(() -> startServer(configFiles)::handOffAndWait);
+    }
+
+    private static NodeServer startServer(List<Path> configFiles) {
         NodeConfig config = NodeConfig.read(configFiles);
         Logging.startJsonLog(config.nodeId(), config.logLevel());
         if (config.roles().contains(NodeRole.SEQUENCER) || config.roles().contains(NodeRole.GATEWAY)) {
@@ -50,7 +54,7 @@ public final class NodeMain {
                 HeapPages::prepareHeap, Thread.ofPlatform().name("heap-pages").daemon()::start);
         NodeServer server = new NodeServer(config, configFiles, ProcessLifecycle::haltAfterFatalError);
         server.startServing(heapPrepared);
-        ProcessLifecycle.runUntilTerminated(server::handOffAndWait);
+        return server;
     }
 
     /** A node that started on a full disk would fail at its first write, and its supervisor would restart it in a loop. */

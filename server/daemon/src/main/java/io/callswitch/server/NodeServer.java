@@ -236,8 +236,9 @@ final class NodeServer implements AutoCloseable {
                         core,
                         () -> isWarm() && node.isReady(),
                         () -> isWarm()
-                                && controller.isReadyExceptForOutages(
-                                        node.getFeed() == null || node.getFeed().isAvailable()),
+                                && (node.isReadyExceptForRecoveries()
+                                        || controller.isReadyExceptForOutages(node.getFeed() == null
+                                                || node.getFeed().isAvailable())),
                         controller::isRefusingStreams,
                         () -> controller.getHealth(config.nodeId()) != Health.HEALTHY)
                 .register(router);

@@ -8,8 +8,10 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -44,11 +46,25 @@ public final class ProcessLifecycle {
 
     /** Never returns. On SIGTERM or SIGINT it runs {@code shutdown}, then ends the process with status 0. */
     public static void runUntilTerminated(Runnable shutdown) {
-        Runtime.getRuntime()
-                .addShutdownHook(Thread.ofPlatform().name("shutdown").unstarted(() -> {
-                    shutdown.run();
-                    haltProcess(0);
-                }));
+        startAndRunUntilTerminated(() -> shutdown);
+    }
+
+    /** Like {@link #runUntilTerminated}, with the result of {@code startup}. A signal during {@code startup} gives status 0 too. */
+    static void startAndRunUntilTerminated(Supplier<Runnable> startup) {
+        var shutdown = new CompletableFuture<Runnable>();
+        Thread hook = Thread.ofPlatform().name("shutdown").unstarted(() -> {
+            shutdown.getNow(() -> {}).run();
+            haltProcess(0);
+        });
+        Runtime.getRuntime().addShutdownHook(hook);
+        try {
+            shutdown.complete(startup.get());
+        } finally {
+            if (!shutdown.isDone()) {
+                // The hook would replace the exit status of a failed start.
+                Runtime.getRuntime().removeShutdownHook(hook);
+            }
+        }
         new Semaphore(0).acquireUninterruptibly();
     }
 

@@ -5,10 +5,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.sun.net.httpserver.HttpServer;
+import io.callswitch.controller.proto.ControllerState;
+import io.callswitch.controller.proto.SettingValue;
 import io.callswitch.launcher.ClusterFile;
+import io.callswitch.runtime.Messages;
+import io.callswitch.storage.StorageSettings;
+import io.callswitch.storage.WalStorage;
 import io.callswitch.testkit.PortRange;
+import io.callswitch.transport.disk.FileDisk;
 import java.io.File;
 import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.Writer;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
@@ -17,6 +25,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -160,7 +169,12 @@ class CommandLineTest {
 
     @Test
     void addsAndRemovesNodeWithEveryRole() throws IOException {
+        Path trunkFile = Path.of(runJsonCommand("add-trunk", "carrier-b", "--key-version", "3")
+                .get("config_file")
+                .asString());
+        String trunkConfig = Files.readString(trunkFile);
         runJsonCommand("add-node", "extra-1", "--roles", "switch,sequencer,gateway");
+        assertThat(trunkFile).content().contains("extra-1");
         startCommand("node", "--config", "data/extra-1/node.yaml");
         await().atMost(TIMEOUT)
                 .until(() -> getNodeStatus("extra-1").get("owned_shard_count").asInt() > 0);
@@ -168,6 +182,7 @@ class CommandLineTest {
         byte[] fileBeforeRemoval = Files.readAllBytes(clusterFile);
         runJsonCommand("remove-node", "extra-1");
         assertThat(runCommand("status").output()).doesNotContain("extra-1").contains("of which 0 offline");
+        assertThat(trunkFile).hasContent(trunkConfig);
 
         // An interrupted command leaves the file in this state.
         Files.write(clusterFile, fileBeforeRemoval);
@@ -378,6 +393,49 @@ class CommandLineTest {
         return runJsonCommand("subscription", "describe", subscriptionName)
                 .get("acked_offset")
                 .asLong();
+    }
+
+    @Test
+    void keepsNoFileOfARefusedNode() throws IOException {
+        String clusterBefore = Files.readString(clusterFile);
+        int usedPort =
+                ClusterFile.read(clusterFile).getNode("switch-1").getUri().getPort();
+
+        assertThat(runCommand("add-node", "extra-2", "--port=" + usedPort).errors())
+                .contains("belongs to node switch-1");
+
+        assertThat(clusterFile).hasContent(clusterBefore);
+        assertThat(clusterFile.resolveSibling("extra-2")).doesNotExist();
+        assertThat(runCommand("add-node", "switch-1", "--port=" + (usedPort + 1))
+                        .errors())
+                .contains("already lists switch-1");
+    }
+
+    @Test
+    void restoresWithTheClusterSettingsOfItsOptions() {
+        String backupDirectory = workingDirectory.resolve("backup").toString();
+        Path restoredDirectory = workingDirectory.resolve("restored");
+        runJsonCommand("backup", backupDirectory);
+
+        int status = Main.createCommandLine()
+                .setOut(new PrintWriter(Writer.nullWriter()))
+                .execute(
+                        "restore",
+                        backupDirectory,
+                        "--data-dir=" + restoredDirectory,
+                        "--set=cluster_settings.max_subscriptions=77");
+
+        assertThat(status).isZero();
+        try (FileDisk disk = FileDisk.open(restoredDirectory.resolve("switch-1/data"))) {
+            WalStorage.editOffline(disk, new Random(1), StorageSettings.createDefault(), storage -> {
+                var state = Messages.parseMessage(
+                        ControllerState.parser(), storage.getValues().get("controller"));
+                assertThat(state.getSettingsList())
+                        .filteredOn(setting -> setting.getKey().equals("max_subscriptions"))
+                        .extracting(SettingValue::getValue)
+                        .containsExactly(77L);
+            });
+        }
     }
 
     private static JsonNode getNodeStatus(String nodeId) {

@@ -1,10 +1,12 @@
 package io.callswitch.launcher;
 
 import io.callswitch.transport.TlsFiles;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.StringReader;
 import java.io.StringWriter;
 import java.math.BigInteger;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
@@ -12,6 +14,9 @@ import java.security.KeyPair;
 import java.security.KeyPairGenerator;
 import java.security.PrivateKey;
 import java.security.SecureRandom;
+import java.security.cert.Certificate;
+import java.security.cert.CertificateException;
+import java.security.cert.CertificateFactory;
 import java.security.spec.ECGenParameterSpec;
 import java.time.Duration;
 import java.time.Instant;
@@ -59,6 +64,13 @@ record CertificateAuthority(Path directory) {
         return Files.exists(getKeyFile());
     }
 
+    /** Returns whether the private key is here, and the PEM file {@code trustedAuthoritiesFile} still has this authority. */
+    boolean canIssueCertificates(Path trustedAuthoritiesFile) {
+        return hasPrivateKey()
+                && readCertificates(trustedAuthoritiesFile)
+                        .contains(readCertificates(getCertificateFile()).getFirst());
+    }
+
     void generateAuthority() {
         try {
             KeyPair keys = generateKeyFile(getKeyFile());
@@ -100,6 +112,20 @@ record CertificateAuthority(Path directory) {
 
     private Path getKeyFile() {
         return directory.resolve("ca-key.pem");
+    }
+
+    private static List<Certificate> readCertificates(Path file) {
+        var content = new ByteArrayInputStream(PrivateFiles.readFile(file).getBytes(StandardCharsets.UTF_8));
+        try {
+            List<Certificate> certificates =
+                    List.copyOf(CertificateFactory.getInstance("X.509").generateCertificates(content));
+            if (certificates.isEmpty()) {
+                throw new LaunchException(file + " has no certificate.");
+            }
+            return certificates;
+        } catch (CertificateException exception) {
+            throw new LaunchException("Cannot read the certificates in " + file + ": " + exception, exception);
+        }
     }
 
     private static GeneralName toGeneralName(String host) {

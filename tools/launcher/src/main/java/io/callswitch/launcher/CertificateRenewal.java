@@ -27,9 +27,10 @@ public final class CertificateRenewal {
         if (cluster.tls() == null) {
             throw new LaunchException("The cluster in " + directory.root() + " does not use TLS.");
         }
-        if (providedFiles == null && !directory.getCertificateAuthority().hasPrivateKey()) {
-            throw new LaunchException(directory.root()
-                    + " has no certificate authority's key, so renewal needs a certificate and its private key.");
+        if (providedFiles == null && !directory.canIssueCertificates()) {
+            throw new LaunchException(
+                    directory.root()
+                            + " has no certificate authority's key that matches tls/ca.pem, so renewal needs a certificate and its private key.");
         }
         List<Subject> subjects = selectSubjects(listSubjects(directory, cluster), names);
         if (providedFiles != null) {

@@ -46,6 +46,10 @@ public record ClusterDirectory(Path root) {
         return root.resolve("trunks").resolve(trunkName);
     }
 
+    Path getTrunkConfigFile(String trunkName) {
+        return getTrunkDirectory(trunkName).resolve("trunk.yaml");
+    }
+
     List<String> listTrunkNames() {
         Path trunksDirectory = getTrunkDirectory("");
         if (!Files.exists(trunksDirectory)) {
@@ -84,6 +88,15 @@ public record ClusterDirectory(Path root) {
 
     Path getLogFile(String nodeId) {
         return getNodeDirectory(nodeId).resolve("output.log");
+    }
+
+    /** Returns the authorities that the cluster trusts. Each node and trunk gets a copy. */
+    Path getTrustedAuthoritiesFile() {
+        return root.resolve(TLS_FILES.caCertificate());
+    }
+
+    boolean canIssueCertificates() {
+        return getCertificateAuthority().canIssueCertificates(getTrustedAuthoritiesFile());
     }
 
     CertificateAuthority getCertificateAuthority() {

@@ -3,6 +3,7 @@ package io.callswitch.launcher;
 import io.callswitch.assembly.Genesis;
 import io.callswitch.backup.RestoredCluster;
 import io.callswitch.controller.TokenRegistry;
+import io.callswitch.protocol.ClusterSettings;
 import io.callswitch.protocol.Trunks;
 import io.callswitch.protocol.proto.ClusterNode;
 import io.callswitch.protocol.proto.TokenRecord;
@@ -15,6 +16,7 @@ import io.callswitch.storage.StorageSettings;
 import io.callswitch.transport.HostPort;
 import io.callswitch.transport.TlsFiles;
 import io.callswitch.transport.disk.FileDisk;
+import io.callswitch.transport.disk.FileOperations;
 import io.callswitch.transport.peer.TrunkKey;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -75,6 +77,8 @@ public final class ClusterInitializer {
 
         if (plan.tls() instanceof TlsPlan.Generated) {
             directory.getCertificateAuthority().generateAuthority();
+            PrivateFiles.copyFile(
+                    directory.getCertificateAuthority().getCertificateFile(), directory.getTrustedAuthoritiesFile());
         }
         installTlsFiles(plan.tls(), directory, directory.root(), "trunk", "localhost");
         installTlsFiles(
@@ -107,10 +111,9 @@ public final class ClusterInitializer {
         TlsFiles tls = template.tls();
         requireProtection(node, tls != null || template.allowPlaintext());
         if (tls != null) {
-            TlsPlan tlsPlan =
-                    providedFiles == null && directory.getCertificateAuthority().hasPrivateKey()
-                            ? new TlsPlan.Generated()
-                            : new TlsPlan.Provided(Objects.requireNonNullElse(providedFiles, tls));
+            TlsPlan tlsPlan = providedFiles == null && directory.canIssueCertificates()
+                    ? new TlsPlan.Generated()
+                    : new TlsPlan.Provided(Objects.requireNonNullElse(providedFiles, tls));
             verifyProvidedFiles(tlsPlan, node);
             installTlsFiles(tlsPlan, directory, directory.getNodeDirectory(node.id()), node.id(), node.host());
         }
@@ -119,9 +122,50 @@ public final class ClusterInitializer {
         ClusterFile extended = cluster.withNodes(nodes);
         writeNodeConfig(
                 node, ConfigFiles.readTree(templateFile), extended, directory, ClusterPlan.DEFAULT_LOOPBACK_HEAP_SCALE);
-        writePhonesConfig(extended, directory);
         extended.write(directory.getClusterFile());
         return nodes.getLast();
+    }
+
+    /** Undoes {@link #addNode}, for a node that the cluster has refused. */
+    public static void discardNode(Path root, String nodeId) {
+        var directory = new ClusterDirectory(root);
+        ClusterFile cluster = ClusterFile.read(directory.getClusterFile());
+        cluster.withNodes(cluster.nodes().stream()
+                        .filter(node -> !node.id().equals(nodeId))
+                        .toList())
+                .write(directory.getClusterFile());
+        FileOperations.deleteRecursively(directory.getNodeDirectory(nodeId));
+    }
+
+    /**
+     * Gives each trunk's file in {@code root} the switch nodes of {@code cluster}, and keeps its other keys.
+     *
+     * @return the changed files of the trunks that {@link #addTrunk} wrote
+     */
+    public static List<Path> updateTrunkNodes(Path root, ClusterFile cluster) {
+        var directory = new ClusterDirectory(root);
+        updateSwitchNodes(directory.getPhonesConfigFile(), cluster);
+        List<Path> changedFiles = new ArrayList<>();
+        for (String trunkName : directory.listTrunkNames()) {
+            if (updateSwitchNodes(directory.getTrunkConfigFile(trunkName), cluster)) {
+                changedFiles.add(directory.getTrunkConfigFile(trunkName));
+            }
+        }
+        return changedFiles;
+    }
+
+    /** Returns whether {@code file} exists and has changed. */
+    private static boolean updateSwitchNodes(Path file, ClusterFile cluster) {
+        if (!Files.exists(file)) {
+            return false;
+        }
+        ObjectNode config = ConfigFiles.readTree(file);
+        ObjectNode switchNodes = ConfigFiles.toTree(TrunkConfig.listSwitchNodes(cluster));
+        if (switchNodes.equals(config.replace("switch_nodes", switchNodes))) {
+            return false;
+        }
+        PrivateFiles.writeFile(file, CONFIG_HEADER + ConfigFiles.formatYaml(config));
+        return true;
     }
 
     /**
@@ -141,15 +185,15 @@ public final class ClusterInitializer {
         ClusterFile cluster = ClusterFile.read(directory.getClusterFile());
         Path trunkDirectory = directory.getTrunkDirectory(trunkName);
         if (cluster.tls() != null) {
-            if (providedFiles == null && !directory.getCertificateAuthority().hasPrivateKey()) {
+            if (providedFiles == null && !directory.canIssueCertificates()) {
                 throw new LaunchException(
                         directory.root()
-                                + " has no certificate authority's key, so the trunk needs its own certificate and private key.");
+                                + " has no certificate authority's key that matches tls/ca.pem, so the trunk needs its own certificate and private key.");
             }
             TlsPlan tlsPlan = providedFiles == null ? new TlsPlan.Generated() : new TlsPlan.Provided(providedFiles);
             installTlsFiles(tlsPlan, directory, trunkDirectory, trunkName, "localhost");
         }
-        Path configFile = trunkDirectory.resolve("trunk.yaml");
+        Path configFile = directory.getTrunkConfigFile(trunkName);
         writeTrunkConfig(TrunkConfig.createForCluster(cluster, trunkName, keyVersion), configFile);
         return configFile;
     }
@@ -163,9 +207,12 @@ public final class ClusterInitializer {
         long nowMicros = TimeUnit.MILLISECONDS.toMicros(System.currentTimeMillis());
         TokenRecord tokenRecord =
                 TokenRegistry.createRecord(token, OPERATOR_APPLICATION, Principal.ALL_SCOPES, nowMicros);
+        ClusterSettings settingSeeds = NodeConfig.read(
+                        List.of(directory.getConfigFile(members.getFirst().getId())))
+                .getSettingSeeds();
         var genesis = restored == null
                 ? new Genesis(members, shardCount, List.of(tokenRecord), new SecureRandom())
-                : new Genesis(members, restored, List.of(tokenRecord), new SecureRandom());
+                : new Genesis(members, restored, List.of(tokenRecord), settingSeeds, new SecureRandom());
         // A restore writes all events once for each replica of the feed.
         members.parallelStream().forEach(member -> {
             try (FileDisk disk = FileDisk.open(directory.getDataDirectory(member.getId()))) {
@@ -244,9 +291,8 @@ public final class ClusterInitializer {
         TlsFiles target = ClusterDirectory.TLS_FILES.resolveAgainst(targetDirectory);
         switch (plan) {
             case TlsPlan.Generated _ -> {
-                CertificateAuthority authority = directory.getCertificateAuthority();
-                PrivateFiles.copyFile(authority.getCertificateFile(), target.caCertificate());
-                authority.issueCertificate(name, List.of(host, "localhost"), target);
+                PrivateFiles.copyFile(directory.getTrustedAuthoritiesFile(), target.caCertificate());
+                directory.getCertificateAuthority().issueCertificate(name, List.of(host, "localhost"), target);
             }
             case TlsPlan.Provided(TlsFiles provided) -> {
                 PrivateFiles.copyFile(provided.caCertificate(), target.caCertificate());

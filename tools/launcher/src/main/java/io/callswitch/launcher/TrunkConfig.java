@@ -27,11 +27,16 @@ record TrunkConfig(
         checkPresent(switchNodes, "switch_nodes");
     }
 
-    static TrunkConfig createForCluster(ClusterFile cluster, String trunk, int keyVersion) {
+    static Map<String, HostPort> listSwitchNodes(ClusterFile cluster) {
         Map<String, HostPort> switchNodes = new LinkedHashMap<>();
         cluster.getNodesWithRole(NodeRole.SWITCH)
                 .forEach(node -> switchNodes.put(node.id(), HostPort.valueOf(node.peerAddress())));
+        return switchNodes;
+    }
+
+    static TrunkConfig createForCluster(ClusterFile cluster, String trunk, int keyVersion) {
         TrunkKey key = TrunkKey.deriveKey(cluster.trunkSecret(), trunk, keyVersion);
-        return new TrunkConfig(trunk, cluster.clusterId(), key, cluster.tls(), switchNodes, /* recordFile= */ null);
+        return new TrunkConfig(
+                trunk, cluster.clusterId(), key, cluster.tls(), listSwitchNodes(cluster), /* recordFile= */ null);
     }
 }

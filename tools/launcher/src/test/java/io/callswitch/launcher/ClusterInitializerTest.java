@@ -80,6 +80,34 @@ class ClusterInitializerTest {
                 .isEqualTo("c.example:8002");
     }
 
+    @Test
+    void issuesNoCertificateFromARetiredAuthority(@TempDir Path otherRoot) throws IOException {
+        ClusterInitializer.initialize(REMOTE_PLAN.withTls(new TlsPlan.Generated()), root);
+        ClusterInitializer.initialize(REMOTE_PLAN.withTls(new TlsPlan.Generated()), otherRoot);
+        String newAuthority = Files.readString(otherRoot.resolve("ca/ca.pem"));
+        Files.writeString(root.resolve("tls/ca.pem"), newAuthority);
+
+        assertThatThrownBy(() -> CertificateRenewal.renewCertificates(root, List.of(), null))
+                .hasMessageContaining("tls/ca.pem");
+        assertThatThrownBy(() -> ClusterInitializer.addTrunk(root, "carrier", 1, null))
+                .hasMessageContaining("tls/ca.pem");
+        assertThat(root.resolve("tls/ca.pem")).hasContent(newAuthority);
+    }
+
+    @Test
+    void keepsBothAuthoritiesInARenewalDuringAChangeOfAuthority(@TempDir Path otherRoot) throws IOException {
+        ClusterInitializer.initialize(REMOTE_PLAN.withTls(new TlsPlan.Generated()), root);
+        ClusterInitializer.initialize(REMOTE_PLAN.withTls(new TlsPlan.Generated()), otherRoot);
+        String authorities =
+                Files.readString(otherRoot.resolve("ca/ca.pem")) + Files.readString(root.resolve("ca/ca.pem"));
+        Files.writeString(root.resolve("tls/ca.pem"), authorities);
+
+        CertificateRenewal.renewCertificates(root, List.of(), null);
+
+        assertThat(root.resolve("switch-1/tls/ca.pem")).hasContent(authorities);
+        assertThat(root.resolve("tls/ca.pem")).hasContent(authorities);
+    }
+
     private static List<String> getSequencerIds(ClusterPlan plan) {
         return plan.nodes().stream()
                 .filter(node -> node.roles().contains(NodeRole.SEQUENCER))

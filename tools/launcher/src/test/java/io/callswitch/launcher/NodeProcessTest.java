@@ -7,6 +7,7 @@ import io.callswitch.server.ProcessLifecycle;
 import io.callswitch.testkit.PortRange;
 import java.io.IOException;
 import java.net.URI;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -76,6 +77,22 @@ class NodeProcessTest {
 
         process.getOutputStream().close();
         assertThat(process.waitFor()).isZero();
+    }
+
+    @Test
+    void exitsNormallyOnSigtermDuringItsStart() throws Exception {
+        process.destroyForcibly().waitFor();
+        // The node blocks when it reads its configuration from a named pipe.
+        Path configFile = new ClusterDirectory(root).getConfigFile(node.id());
+        Files.delete(configFile);
+        assertThat(new ProcessBuilder("mkfifo", configFile.toString()).start().waitFor())
+                .isZero();
+        Process starting = startProcess("second.log");
+
+        try (var _ = Files.newOutputStream(configFile)) {
+            starting.toHandle().destroy();
+            assertThat(starting.waitFor()).isZero();
+        }
     }
 
     private Process startProcess(String logName) throws IOException {

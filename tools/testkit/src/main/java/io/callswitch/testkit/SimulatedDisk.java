@@ -2,6 +2,7 @@ package io.callswitch.testkit;
 
 import io.callswitch.runtime.Disk;
 import io.callswitch.runtime.DiskFile;
+import io.callswitch.runtime.UnreadableDataException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -9,6 +10,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /** An in-memory disk that tracks what is durable, with injectable faults. */
 public final class SimulatedDisk implements Disk {
@@ -27,6 +29,8 @@ public final class SimulatedDisk implements Disk {
     private int copyCount;
     private boolean stalled;
     private boolean syncFailing;
+    private @Nullable FileContent unreadableContent;
+    private long unreadablePosition;
 
     SimulatedDisk(RandomGenerator random, Runnable stallListener) {
         this.random = random;
@@ -151,6 +155,12 @@ public final class SimulatedDisk implements Disk {
         return tree.getFile(path).findDataEnd();
     }
 
+    /** Makes each read that covers this byte fail, until it is overwritten or truncated. A disk has one such byte at most. */
+    public void setUnreadable(String path, long position) {
+        unreadableContent = tree.getFile(path);
+        unreadablePosition = position;
+    }
+
     public void flipBit(String path, long position, int bitIndex) {
         tree.getFile(path).flipBit(position, bitIndex);
     }
@@ -254,6 +264,10 @@ public final class SimulatedDisk implements Disk {
 
         @Override
         public int read(long position, ByteBuffer target) {
+            if (coversUnreadableByte(position, target.remaining())) {
+                throw new UnreadableDataException(
+                        "read of '" + path + "' failed", new IOException("Input/output error"));
+            }
             return getContent().read(position, target);
         }
 
@@ -265,12 +279,18 @@ public final class SimulatedDisk implements Disk {
                 throw new UncheckedIOException(
                         new IOException("write to '" + path + "' failed: No space left on device"));
             }
+            if (coversUnreadableByte(position, source.remaining())) {
+                unreadableContent = null;
+            }
             getContent().write(position, source);
         }
 
         @Override
         public void truncate(long size) {
             countOperation();
+            if (coversUnreadableByte(size, Long.MAX_VALUE)) {
+                unreadableContent = null;
+            }
             getContent().truncate(size);
         }
 
@@ -286,6 +306,12 @@ public final class SimulatedDisk implements Disk {
         @Override
         public void close() {
             closed = true;
+        }
+
+        private boolean coversUnreadableByte(long position, long byteCount) {
+            return content.equals(unreadableContent)
+                    && position <= unreadablePosition
+                    && unreadablePosition - position < byteCount;
         }
 
         private FileContent getContent() {

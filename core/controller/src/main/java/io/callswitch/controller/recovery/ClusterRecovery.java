@@ -171,10 +171,16 @@ public final class ClusterRecovery {
             groups.confirmMove();
         }
         if (query.hasReservation()) {
-            groups.reserveGeneration(query.getReservation(), () -> callback.accept(groups.inspectStorage()));
+            groups.reserveGeneration(query.getReservation(), () -> callback.accept(createStorageReport()));
         } else {
-            callback.accept(groups.inspectStorage());
+            callback.accept(createStorageReport());
         }
+    }
+
+    private StorageReport createStorageReport() {
+        return groups.inspectStorage().toBuilder()
+                .setTopology(state.get().getTopology().toByteString())
+                .build();
     }
 
     /** Two majorities intersect, so two concurrent recoveries never use one generation with different seeds. */

@@ -113,7 +113,7 @@ final class SegmentFile implements AutoCloseable {
         int recordBytes = (int) storedBytes;
         readBuffer = ByteArrays.grow(readBuffer, recordBytes, 0);
         ByteBuffer record = ByteBuffer.wrap(readBuffer, 0, recordBytes);
-        file.read(position, record);
+        file.readOrZeroFill(position, record);
         if (recordBytes == HEADER_BYTES || record.getInt(0) != computeChecksum(position, readBuffer, 0, recordBytes)) {
             throw new CorruptSegmentException(firstOffset, position);
         }
@@ -151,7 +151,10 @@ final class SegmentFile implements AutoCloseable {
 
     /** Writes the bytes from {@code position} on again, so that the next sync includes them. */
     void rewriteFrom(long position) {
-        file.write(position, ByteBuffer.wrap(readBytes(position, size - position)));
+        // The zeros of an unreadable page would replace records that were just verified.
+        ByteBuffer content = ByteBuffer.allocate(Math.toIntExact(size - position));
+        file.read(position, content);
+        file.write(position, content.flip());
     }
 
     void sync() {
@@ -167,7 +170,7 @@ final class SegmentFile implements AutoCloseable {
     byte[] readBytes(long position, long byteCount) {
         requireRange(position, byteCount);
         byte[] content = new byte[(int) byteCount];
-        file.read(position, ByteBuffer.wrap(content));
+        file.readOrZeroFill(position, ByteBuffer.wrap(content));
         return content;
     }
 

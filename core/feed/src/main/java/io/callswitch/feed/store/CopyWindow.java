@@ -15,7 +15,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class CopyWindow {
     private static final int MAX_WINDOW_SIZE = 8;
-    private static final long REPLY_TIMEOUT_MICROS = 1_000_000;
+    private static final long MIN_REPLY_TIMEOUT_MICROS = 1_000_000;
+    private static final long MAX_REPLY_TIMEOUT_MICROS = 60_000_000;
+    private static final int TIMEOUT_TO_REPLY_RATIO = 3;
+    private static final int MAX_EXPIRED_REQUESTS = 64;
 
     /** A slower reply shrinks the window, because heartbeats wait behind the chunks on the same connection. */
     private static final long TARGET_REPLY_MICROS = 200_000;
@@ -28,6 +31,11 @@ final class CopyWindow {
     private final BiConsumer<String, FeedMessage> sendMessage;
     private final Runnable failureHandler;
     private final ArrayDeque<SentRequest> unansweredRequests = new ArrayDeque<>();
+
+    /** The latest requests that timed out. A reply to one of them shows that the link is slow, not that it lost a message. */
+    private final ArrayDeque<SentRequest> expiredRequests = new ArrayDeque<>();
+
+    private long replyTimeoutMicros = MIN_REPLY_TIMEOUT_MICROS;
     private String sourceId = "";
     private IntFunction<CopyRequest.Builder> requestFactory = _ -> CopyRequest.newBuilder();
     private Scheduler.Timer replyTimeout = () -> {};
@@ -68,9 +76,11 @@ final class CopyWindow {
     CopyRequest takeRequest(long requestId) {
         SentRequest oldest = unansweredRequests.peek();
         if (oldest == null || oldest.request().getRequestId() != requestId) {
+            handleLateReply(requestId);
             return null;
         }
         unansweredRequests.remove();
+        replyTimeoutMicros = computeTimeoutMicros(oldest);
         boolean slow = scheduler.getMonotonicMicros() - oldest.sentAtMicros() > TARGET_REPLY_MICROS;
         windowSize = Math.clamp(slow ? windowSize - 1L : windowSize + 1L, 1, MAX_WINDOW_SIZE);
         remainingAttemptCount = MAX_ATTEMPTS_AFTER_FIRST_REPLY;
@@ -99,6 +109,23 @@ final class CopyWindow {
         replyTimeout.cancel();
     }
 
+    /** The current request waits behind the late replies, so each of them restarts its timeout. */
+    private void handleLateReply(long requestId) {
+        for (SentRequest expired : expiredRequests) {
+            if (expired.request().getRequestId() == requestId) {
+                replyTimeoutMicros = computeTimeoutMicros(expired);
+                restartTimeout();
+            }
+        }
+    }
+
+    private long computeTimeoutMicros(SentRequest answered) {
+        return Math.clamp(
+                TIMEOUT_TO_REPLY_RATIO * (scheduler.getMonotonicMicros() - answered.sentAtMicros()),
+                MIN_REPLY_TIMEOUT_MICROS,
+                MAX_REPLY_TIMEOUT_MICROS);
+    }
+
     private void fillWindow() {
         while (nextRequestIndex <= lastRequestIndex && unansweredRequests.size() + reservedSlotCount < windowSize) {
             sendRequest(requestFactory.apply(nextRequestIndex++));
@@ -119,12 +146,16 @@ final class CopyWindow {
     private void restartTimeout() {
         replyTimeout.cancel();
         if (!unansweredRequests.isEmpty()) {
-            replyTimeout = scheduler.schedule(REPLY_TIMEOUT_MICROS, this::handleTimeout);
+            replyTimeout = scheduler.schedule(replyTimeoutMicros, this::handleTimeout);
         }
     }
 
     private void handleTimeout() {
         windowSize = 1;
+        expiredRequests.addAll(unansweredRequests);
+        while (expiredRequests.size() > MAX_EXPIRED_REQUESTS) {
+            expiredRequests.remove();
+        }
         if (--remainingAttemptCount > 0 && isReachable.test(sourceId)) {
             nextRequestIndex -= unansweredRequests.size();
             unansweredRequests.clear();

@@ -216,6 +216,12 @@ public final class EventStore {
         }
     }
 
+    /** Forgets the retention floor of a log that was dropped. After a recovery, the next log may have a lower one. */
+    public void resetFloor() {
+        floorOffset = 0;
+        update(log -> log.removeThrough(0), () -> {});
+    }
+
     public void readEvents(long afterOffset, int maxBytes, Consumer<Result<EventBatch>> callback) {
         if (afterOffset < floorOffset) {
             callback.accept(new Result.Failure<>(SegmentLog.describeExpiry(afterOffset, floorOffset)));

@@ -42,10 +42,7 @@ public final class NodeRecovery implements GroupRecovery {
                 .setReservation(state.getReservation())
                 .setUnconfirmedCopy(state.isUnconfirmedCopy())
                 .setOutdatedCopy(state.isOutdated())
-                .setSeedGeneration(state.getSeeds().stream()
-                        .mapToInt(GroupSeed::getGeneration)
-                        .max()
-                        .orElse(0));
+                .setSeedGeneration(getLatestGeneration());
         for (int groupId : ReplicaHost.getStoredGroupIds(storage)) {
             var log = new RaftLog(groupId, storage.openGroup(groupId));
             boolean superseded = !state.isCurrent(groupId, log.getTerm());
@@ -60,6 +57,14 @@ public final class NodeRecovery implements GroupRecovery {
             }
         }
         return report.build();
+    }
+
+    @Override
+    public int getLatestGeneration() {
+        return state.getSeeds().stream()
+                .mapToInt(GroupSeed::getGeneration)
+                .max()
+                .orElse(0);
     }
 
     @Override

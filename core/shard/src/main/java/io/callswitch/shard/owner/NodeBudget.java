@@ -62,6 +62,14 @@ public final class NodeBudget {
         return status;
     }
 
+    /** Returns what an owner on this node refuses for lack of disk space, until another node has taken its shard. */
+    Level getDiskLevel() {
+        if (disk.isExhausted()) {
+            return Level.REFUSES_COMMANDS;
+        }
+        return disk.isLow() ? Level.REFUSES_CREATIONS : Level.ACCEPTS_ALL;
+    }
+
     boolean isDiskExhausted() {
         return disk.isExhausted();
     }

@@ -87,6 +87,9 @@ final class Quotas {
                 refusingLevel)) {
             return createShardRefusal(backlogBytes + " bytes of events that the feed has not taken");
         }
+        if (reachesLevel(node.budget().getDiskLevel(), refusingLevel)) {
+            return createRefusal("The free disk space of node " + node.nodeId() + " is below its reserve.");
+        }
         Problem refusal = checkStatus(node.budget().getStatus(), applicationKey, refusingLevel);
         if (statusesByNode.isEmpty()) {
             return refusal;

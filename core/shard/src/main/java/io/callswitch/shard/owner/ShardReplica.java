@@ -53,6 +53,11 @@ public final class ShardReplica implements StateMachine {
         return canAcceptEntries() && log.isCaughtUp();
     }
 
+    /** Returns whether the shard was recovered or restored, and this replica has not applied the end of its reconciliation. */
+    public boolean isRecovering() {
+        return log.getTerm() != recoveredTerm && state.getGenerations().isRecovering(log.getTerm());
+    }
+
     /** Runs once a tick. */
     public void checkTimeout(long nowMicros) {
         deferredEntries.checkTimeout(nowMicros);

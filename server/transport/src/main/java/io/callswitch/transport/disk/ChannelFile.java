@@ -7,13 +7,21 @@ import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import io.callswitch.runtime.DiskFile;
+import io.callswitch.runtime.UnreadableDataException;
 import io.callswitch.transport.IoCounters;
+import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.channels.ClosedChannelException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** A {@link DiskFile} on a {@link FileChannel}. */
 record ChannelFile(Path path, FileChannel channel) implements DiskFile {
+    private static final Logger LOGGER = LoggerFactory.getLogger(ChannelFile.class);
+    private static final int MAX_READ_ATTEMPTS = 3;
+
     static ChannelFile open(Path path) {
         return new ChannelFile(path, callUnchecked("open", path, () -> FileChannel.open(path, CREATE, READ, WRITE)));
     }
@@ -28,7 +36,7 @@ record ChannelFile(Path path, FileChannel channel) implements DiskFile {
         return callUnchecked("read", path, () -> {
             int totalBytes = 0;
             while (target.hasRemaining()) {
-                int byteCount = channel.read(target, position + totalBytes);
+                int byteCount = readWithRetries(position + totalBytes, target);
                 if (byteCount < 0) {
                     break;
                 }
@@ -36,6 +44,23 @@ record ChannelFile(Path path, FileChannel channel) implements DiskFile {
             }
             return totalBytes;
         });
+    }
+
+    private int readWithRetries(long position, ByteBuffer target) throws ClosedChannelException {
+        for (int attempt = 1; ; attempt++) {
+            try {
+                return channel.read(target, position);
+            } catch (ClosedChannelException exception) {
+                throw exception;
+            } catch (IOException exception) {
+                if (attempt == MAX_READ_ATTEMPTS) {
+                    String message =
+                            "Cannot read %s at position %d (%s)".formatted(path, position, exception.getMessage());
+                    LOGGER.warn(message);
+                    throw new UnreadableDataException(message, exception);
+                }
+            }
+        }
     }
 
     @Override

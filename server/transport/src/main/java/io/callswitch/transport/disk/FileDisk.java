@@ -9,6 +9,7 @@ import io.callswitch.runtime.SequentialFile;
 import io.callswitch.transport.IoCounters;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
+import java.nio.channels.FileLock;
 import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.FileStore;
 import java.nio.file.Files;
@@ -60,7 +61,14 @@ public final class FileDisk implements Disk, AutoCloseable {
     private static FileChannel lockDirectory(Path root) throws IOException {
         var file = FileChannel.open(root.resolve(LOCK_FILE), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
         try {
-            if (file.tryLock() == null) {
+            // A copy by "cp -al" shares the lock file, so each directory then locks the byte at its own inode number.
+            FileLock lock = (int) Files.getAttribute(root.resolve(LOCK_FILE), "unix:nlink") == 1
+                    ? file.tryLock()
+                    : file.tryLock(
+                            Math.floorMod((long) Files.getAttribute(root, "unix:ino"), Long.MAX_VALUE),
+                            1,
+                            /* shared= */ false);
+            if (lock == null) {
                 throw new OverlappingFileLockException();
             }
             return file;

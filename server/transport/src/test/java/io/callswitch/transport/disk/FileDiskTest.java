@@ -79,4 +79,19 @@ class FileDiskTest {
             assertThatThrownBy(() -> FileDisk.open(directory)).hasMessageContaining("another node is using it");
         }
     }
+
+    @Test
+    void locksACopyOfHardLinksIndependentlyOfItsOriginal() throws IOException {
+        Path original = directory.resolve("main");
+        FileDisk.open(original).close();
+        Path copy = Files.createDirectory(directory.resolve("yesterday"));
+        Files.createLink(copy.resolve(".lock"), original.resolve(".lock"));
+
+        try (var _ = FileDisk.open(copy);
+                var _ = FileDisk.open(original)) {
+            for (Path path : List.of(copy, original)) {
+                assertThatThrownBy(() -> FileDisk.open(path)).hasMessageContaining("another node is using it");
+            }
+        }
+    }
 }

@@ -1,8 +1,10 @@
 package io.callswitch.cli.cluster;
 
+import io.callswitch.cli.support.CommandException;
 import io.callswitch.cli.support.ConnectionOptions;
 import io.callswitch.cli.support.Output;
 import io.callswitch.client.CallswitchClient;
+import io.callswitch.client.model.CallswitchException;
 import io.callswitch.launcher.ClusterDirectory;
 import io.callswitch.launcher.ClusterFile;
 import io.callswitch.launcher.ClusterInitializer;
@@ -12,12 +14,17 @@ import io.callswitch.transport.TlsFiles;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
 import tools.jackson.databind.JsonNode;
 
 /** Adds a node to a running cluster. */
@@ -29,6 +36,9 @@ import tools.jackson.databind.JsonNode;
         })
 public final class AddNodeCommand implements Runnable {
     private static final int FIRST_HTTP_PORT = 7401;
+
+    @Spec
+    private CommandSpec spec;
 
     @Parameters(paramLabel = "NODE", description = "The new node's id, such as switch-4.")
     private String nodeId;
@@ -79,11 +89,13 @@ public final class AddNodeCommand implements Runnable {
                 Objects.requireNonNullElse(failureDomain, NodePlan.getDefaultFailureDomain(nodeId, host)));
         TlsFiles providedFiles = certificate == null ? null : certificate.toTlsFiles(cluster);
         // An earlier attempt may have written the directory and then failed to reach the cluster.
-        ClusterFile.Node node = cluster.nodes().stream()
+        Optional<ClusterFile.Node> listedNode = cluster.nodes().stream()
                 .filter(existing -> existing.id().equals(nodeId)
                         && existing.getUri().getHost().equals(host))
-                .findFirst()
-                .orElseGet(() -> ClusterInitializer.addNode(directory.root(), plan, providedFiles));
+                .findFirst();
+        listedNode.ifPresent(this::requireSameOptions);
+        ClusterFile.Node node =
+                listedNode.orElseGet(() -> ClusterInitializer.addNode(directory.root(), plan, providedFiles));
         connection.excludeNode(nodeId);
         connection.requireClusterFile();
         try (CallswitchClient client = connection.createClient()) {
@@ -100,10 +112,28 @@ public final class AddNodeCommand implements Runnable {
                                     "failure_domain",
                                     plan.failureDomain()))
                     .join();
+            TrunkFiles.updateNodes(connection.getClusterFile(), output);
             output.printResult(
                     result,
                     "%s is a member with the roles %s at %s. Start it on that host: callswitch node --config %s"
                             .formatted(nodeId, node.roles(), node.url(), directory.getConfigFile(nodeId)));
+        } catch (CompletionException exception) {
+            if (listedNode.isEmpty()
+                    && exception.getCause() instanceof CallswitchException cause
+                    && cause.getOutcome() == CallswitchException.Outcome.REJECTED) {
+                ClusterInitializer.discardNode(directory.root(), nodeId);
+            }
+            throw exception;
+        }
+    }
+
+    private void requireSameOptions(ClusterFile.Node listedNode) {
+        if ((port != null && port != listedNode.getUri().getPort())
+                || (spec.commandLine().getParseResult().hasMatchedOption("--roles")
+                        && !Set.copyOf(roles).equals(Set.copyOf(listedNode.roles())))) {
+            throw new CommandException(
+                    "cluster.json already lists %s with the roles %s at %s. To change them, run remove-node and delete the node's directory first."
+                            .formatted(nodeId, listedNode.roles(), listedNode.url()));
         }
     }
 

@@ -49,6 +49,7 @@ public final class RemoveNodeCommand implements Runnable {
     private void updateClusterFile() {
         if (connection.usesClusterFile()) {
             connection.readCluster().write(connection.getClusterFile());
+            TrunkFiles.updateNodes(connection.getClusterFile(), output);
         }
     }
 }
