@@ -12,6 +12,11 @@ public record Release(String version, int minFormat, int maxFormat) {
         return minFormat <= format && format <= maxFormat;
     }
 
+    /** Returns the range of a trunk of this release. Format 3 changes nothing that a trunk sends or receives. */
+    public Release toTrunkRelease() {
+        return maxFormat == 2 ? new Release(version, minFormat, 3) : this;
+    }
+
     @Override
     public String toString() {
         return version + (minFormat == maxFormat ? " (format " : " (formats " + minFormat + " to ") + maxFormat + ")";

@@ -2,6 +2,7 @@ package io.callswitch.transport.peer;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
+import io.callswitch.protocol.Trunks;
 import io.callswitch.runtime.PeerFormats;
 import io.callswitch.runtime.Release;
 import io.callswitch.transport.Hmac;
@@ -62,9 +63,10 @@ final class Handshake {
 
     Release getRemoteRelease() {
         PeerHello hello = getRemoteHello();
-        return hello.getReleaseVersion().isEmpty()
+        Release release = hello.getReleaseVersion().isEmpty()
                 ? FIRST_RELEASE
                 : new Release(hello.getReleaseVersion(), hello.getMinFormat(), hello.getMaxFormat());
+        return Trunks.isTrunk(hello.getPeerId()) ? release.toTrunkRelease() : release;
     }
 
     void start(Consumer<MessageLite> output) {
@@ -92,7 +94,13 @@ final class Handshake {
 
     /** Lets an older dialer authenticate, so that only a real peer can be reported as incompatible. */
     private PeerHello createAnswer(PeerHello dialerHello) {
+        int activeFormat = localHello.getActiveFormat();
+        if (getRemoteRelease().supportsFormat(activeFormat)) {
+            // A trunk refuses a format above its own max_format, even one that does not affect it.
+            activeFormat = Math.min(activeFormat, dialerHello.getMaxFormat());
+        }
         return localHello.toBuilder()
+                .setActiveFormat(activeFormat)
                 .setProtocolVersion(Math.min(PROTOCOL_VERSION, dialerHello.getProtocolVersion()))
                 .build();
     }

@@ -143,6 +143,25 @@ class PeerNetworkTest {
     }
 
     @Test
+    void servesATrunkOfFormat2WhileFormat3IsActive() {
+        var oldRelease = new Release("0.2.0", 2, 2);
+        Peer node = startPeer("a");
+        Peer connectedTrunk = startPeer("trunk:t", oldRelease);
+        connectedTrunk.connectTo(node);
+
+        node.scheduler.runAndWait(() -> node.network.getFormats().raiseActiveFormat(3));
+        assertThat(node.isWritable("trunk:t")).isTrue();
+
+        Peer returningTrunk = startPeer("trunk:u", oldRelease);
+        returningTrunk.connectTo(node);
+        returningTrunk.sendText("a", TRUNK, "signal");
+        await().until(() -> node.messages.contains("trunk:u:signal"));
+
+        startPeer("b", oldRelease).dial(node);
+        node.waitForRefusal("b", oldRelease);
+    }
+
+    @Test
     void limitsATrunkToItsChannel() {
         Peer node = startPeer("a");
         Peer trunk = startPeer("trunk:t");
