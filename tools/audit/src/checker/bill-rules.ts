@@ -7,6 +7,10 @@ const LOSS_REASONS = new Set(["trunk_lost", "data_loss"]);
 export class BillRules {
   private readonly expiryMsByCall = new Map<string, number>();
   private readonly peerCauseMsByCall = new Map<string, number>();
+  /** The join or split that created each call, or the latest end of an answered leg. No peer was alone before it. */
+  private readonly connectedMsByCall = new Map<string, number>();
+  /** The latest end of an unanswered leg, before which the failure of another one releases no peer. */
+  private readonly ringingMsByCall = new Map<string, number>();
 
   /** Returns what is wrong with the event's bill, if anything. */
   findBillError({ type, call_id: callId, time, data }: CallEvent): string | undefined {
@@ -14,6 +18,8 @@ export class BillRules {
     if (type.startsWith("call.") && typeof data.expires_at === "string") {
       this.expiryMsByCall.set(callId, Date.parse(data.expires_at));
     }
+    if (type === "call.joined" || data.source_call_id !== undefined)
+      this.connectedMsByCall.set(callId, Date.parse(time));
     if (type !== "leg.hangup") return undefined;
     const isLost = LOSS_REASONS.has(String(data.reason));
     const isEstimated = data.estimated === true;
@@ -21,7 +27,11 @@ export class BillRules {
     const causes = data.reason === "peer_hangup" ? this.peerCauseMsByCall : this.expiryMsByCall;
     const excessMs = endedMs - (causes.get(callId) ?? Infinity);
     if (data.reason !== "peer_hangup") {
-      this.peerCauseMsByCall.set(callId, isEstimated && !isLost ? Date.parse(time) : endedMs);
+      const isAnswered = data.answered_at !== undefined;
+      const departures = isAnswered ? this.connectedMsByCall : this.ringingMsByCall;
+      departures.set(callId, Math.max(endedMs, departures.get(callId) ?? 0));
+      const aloneMs = Math.max(departures.get(callId) ?? 0, this.connectedMsByCall.get(callId) ?? 0);
+      this.peerCauseMsByCall.set(callId, isEstimated && !isLost ? Date.parse(time) : aloneMs);
     }
     if (isLost && !isEstimated) return "is not marked as estimated";
     // A leg that was set up after its cause ends at its set-up, with no talk time.

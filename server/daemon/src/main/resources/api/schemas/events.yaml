@@ -237,7 +237,7 @@ LegHangupData:
         hold_ms: {$ref: '#/components/schemas/Count'}
         estimated:
           type: boolean
-          description: True if `ended_at` is only the time at which the leg was last known to be live.
+          description: True if `ended_at` is only the time at which the leg was last known to be live, or if `hold_ms` is inexact.
 LegHangupEvent:
   allOf:
     - $ref: '#/components/schemas/EventFields'

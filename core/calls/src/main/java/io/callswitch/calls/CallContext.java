@@ -7,9 +7,14 @@ public interface CallContext {
     /** Returns the time since the Unix epoch, for event times and deadlines. */
     long getNowMicros();
 
-    /** Returns the time through which the owner has every signal of {@code leg}. By default, none is ever delayed. */
+    /** Returns the time through which the owner has every billed signal of {@code leg}. By default, none is ever delayed. */
     default long getLastLiveMicros(WireLeg leg) {
         return getNowMicros();
+    }
+
+    /** Returns whether {@code leg} may have an unapplied signal of any type that occurred before {@code timeMicros}. */
+    default boolean mayLackSignals(WireLeg leg, long timeMicros) {
+        return false;
     }
 
     /** Returns whether events and states may have the fields of format 3. */

@@ -3,10 +3,12 @@ package io.callswitch.calls;
 import io.callswitch.protocol.proto.Command;
 import io.callswitch.protocol.proto.CommandResult;
 import io.callswitch.protocol.proto.Event.Reason;
+import io.callswitch.protocol.proto.QueueStay;
 import io.callswitch.protocol.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Appends one action's events to one call. The state changes only through {@link CallReducer}. */
@@ -19,6 +21,7 @@ final class CallEditor {
     private final List<WireEvent> events = new ArrayList<>(1);
     private WireCall call;
     private @Nullable EndTime releaseCause;
+    private @Nullable EndTime stayEnd;
     /** Never shrinks, so an agent who leaves receives the rest of the action, including {@code call.ended}. */
     private List<String> agentIds;
 
@@ -49,6 +52,16 @@ final class CallEditor {
 
     void setReleaseCause(EndTime cause) {
         releaseCause = cause;
+    }
+
+    /** Returns when the leg of the queue stay ended, if it did in this action. */
+    @Nullable
+    EndTime getStayEnd() {
+        return stayEnd;
+    }
+
+    void setStayEnd(EndTime end) {
+        stayEnd = end;
     }
 
     /** Returns when the bill of a released leg ends. A trunk's progress says nothing about entries that a recovery lost. */
@@ -91,9 +104,16 @@ final class CallEditor {
         return transition.getResult().setCallId(call.getCallId()).setSequence(call.getSequence());
     }
 
-    /** Consumes the number of a signal that has no event. */
-    void skipSignal(WireLeg leg, long signalSequence) {
-        call = CallReducer.skipSignal(call, leg, signalSequence, patch);
+    /** Consumes the number of a signal that has no event. {@code correction} may change only fields that no read shows. */
+    void skipSignal(WireLeg leg, long signalSequence, Consumer<LegPatch> correction) {
+        call = CallReducer.skipSignal(call, leg, signalSequence, correction, patch);
+    }
+
+    /** {@code stay} may differ from the call's only in fields that no read shows, because no event describes the change. */
+    void replaceQueueStay(QueueStay stay) {
+        var changes = new CallPatch(call, patch);
+        changes.setQueueStay(stay);
+        call = changes.toCall();
     }
 
     /** Returns the call's change, and adds the directives that it causes to {@code directives}. */

@@ -8,6 +8,7 @@ import io.callswitch.protocol.proto.Event.Reason;
 import io.callswitch.protocol.proto.EventType;
 import io.callswitch.protocol.proto.Signal;
 import java.util.List;
+import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 
@@ -79,6 +80,13 @@ public final class CallEngine {
         return Signals.applySignal(call, signal, context);
     }
 
+    /** Returns the time at which {@code signal}, the next one of {@code leg}, counts. */
+    public static long resolveSignalMicros(WireLeg leg, Signal signal, CallContext context) {
+        long nowMicros = context.getNowMicros();
+        return SignalTime.resolveTime(leg, Signals.resolveOccurredAt(leg, signal, nowMicros), nowMicros)
+                .billedMicros();
+    }
+
     /**
      * Fires every timer whose deadline is not after the context's time, and ends legs at their deadlines. With none, the
      * transition has no event.
@@ -89,32 +97,40 @@ public final class CallEngine {
         var transition = new TransitionBuilder(context);
         CallEditor editor = transition.editCall(call);
         expireGathers(editor, hasAllDigits);
-        long ringLimitMicros = Calls.selectEarlierDeadline(context.getNowMicros(), call.getEndDeadlineMicros());
-        call.getLegs().stream()
-                .mapToLong(WireLeg::getRingDeadlineMicros)
-                .filter(deadlineMicros -> isDue(deadlineMicros, ringLimitMicros))
-                .sorted()
-                .distinct()
-                .forEach(deadlineMicros -> {
-                    editor.setReleaseCause(new EndTime(deadlineMicros, false));
-                    Hangups.releaseLegs(
-                            editor,
-                            leg -> leg.getRingDeadlineMicros() == deadlineMicros,
-                            HangupCause.NO_ANSWER,
-                            Reason.RING_TIMEOUT);
-                });
-        if (isDue(call.getEndDeadlineMicros(), context.getNowMicros())) {
-            editor.setReleaseCause(new EndTime(call.getEndDeadlineMicros(), false));
-            Hangups.releaseLegs(editor, _ -> true, HangupCause.RECOVERY_ON_TIMER_EXPIRY, Reason.MAX_DURATION);
-        }
+        expireReleases(editor, context.getNowMicros(), _ -> true, /* includesEnd= */ true);
         return transition.build();
     }
 
-    /** Fires only the due timers that release no leg. */
-    public static Transition expireGathers(WireCall call, CallContext context, Predicate<WireLeg> hasAllDigits) {
+    /** Fires the due timers of gathers, and the due ring timers of the legs that match {@code canExpire}. */
+    public static Transition expireLegTimers(
+            WireCall call, CallContext context, Predicate<WireLeg> hasAllDigits, Predicate<WireLeg> canExpire) {
         var transition = new TransitionBuilder(context);
-        expireGathers(transition.editCall(call), hasAllDigits);
+        CallEditor editor = transition.editCall(call);
+        expireGathers(editor, hasAllDigits);
+        expireReleases(editor, context.getNowMicros(), canExpire, /* includesEnd= */ false);
         return transition.build();
+    }
+
+    /** Releases legs at their deadlines through {@code limitMicros}, earliest first. {@code canExpire} selects among due ring timers. */
+    static void expireReleases(CallEditor editor, long limitMicros, Predicate<WireLeg> canExpire, boolean includesEnd) {
+        WireCall call = editor.getCall();
+        long ringLimitMicros = Calls.selectEarlierDeadline(limitMicros, call.getEndDeadlineMicros());
+        Predicate<WireLeg> isExpired =
+                leg -> isDue(leg.getRingDeadlineMicros(), ringLimitMicros) && canExpire.test(leg);
+        var deadlinesMicros = new TreeSet<Long>();
+        Calls.filterLegs(call.getLegs(), isExpired).forEach(leg -> deadlinesMicros.add(leg.getRingDeadlineMicros()));
+        for (long deadlineMicros : deadlinesMicros) {
+            editor.setReleaseCause(new EndTime(deadlineMicros, false));
+            Hangups.releaseLegs(
+                    editor,
+                    isExpired.and(leg -> leg.getRingDeadlineMicros() == deadlineMicros),
+                    HangupCause.NO_ANSWER,
+                    Reason.RING_TIMEOUT);
+        }
+        if (includesEnd && isDue(call.getEndDeadlineMicros(), limitMicros)) {
+            editor.setReleaseCause(new EndTime(call.getEndDeadlineMicros(), false));
+            Hangups.releaseLegs(editor, _ -> true, HangupCause.RECOVERY_ON_TIMER_EXPIRY, Reason.MAX_DURATION);
+        }
     }
 
     private static void expireGathers(CallEditor editor, Predicate<WireLeg> hasAllDigits) {

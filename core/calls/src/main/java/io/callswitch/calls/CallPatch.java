@@ -51,6 +51,15 @@ final class CallPatch {
         editor.setMessage(CallState.QUEUE_STAY_FIELD_NUMBER, stay);
     }
 
+    void recordDeparture(WireLeg leg, long timeMicros) {
+        int field = leg.isAnswered()
+                ? CallState.CONNECTED_THROUGH_MICROS_FIELD_NUMBER
+                : CallState.RINGING_THROUGH_MICROS_FIELD_NUMBER;
+        if (timeMicros > call.getLong(field)) {
+            editor.setFixed64(field, timeMicros);
+        }
+    }
+
     void clearQueueStay() {
         editor.clearField(CallState.QUEUE_STAY_FIELD_NUMBER);
     }

@@ -10,6 +10,7 @@ import io.callswitch.protocol.wire.WireMessage;
 import io.callswitch.protocol.wire.WireWriter;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -73,10 +74,12 @@ public final class CallReducer {
     }
 
     /** Returns the state after a signal whose result was {@link SignalResult.Skipped}. */
-    static WireCall skipSignal(WireCall call, WireLeg leg, long signalSequence, WireWriter patch) {
+    static WireCall skipSignal(
+            WireCall call, WireLeg leg, long signalSequence, Consumer<LegPatch> correction, WireWriter patch) {
         var changes = new CallPatch(call, patch);
         LegPatch legChanges = changes.editLeg(leg);
         legChanges.setLastSignalSequence(signalSequence);
+        correction.accept(legChanges);
         legChanges.finishLeg();
         return changes.toCall();
     }
@@ -120,6 +123,7 @@ public final class CallReducer {
             case LEG_CREATED -> changes.addLeg(event);
             case LEG_HANGUP -> {
                 WireLeg leg = getLeg(call, event);
+                changes.recordDeparture(leg, event.getDepartureMicros());
                 changes.removeLeg(leg);
                 if (!Calls.hasCreatedLeg(call, event.getLegId())) {
                     changes.addEndedInheritedLeg(leg);

@@ -143,6 +143,11 @@ final class CallWriter {
         return this;
     }
 
+    CallWriter setConnectedThroughMicros(long timeMicros) {
+        output.writeFixed64(CallState.CONNECTED_THROUGH_MICROS_FIELD_NUMBER, timeMicros);
+        return this;
+    }
+
     WireCall toCall(long number) {
         return new WireCall(output.wrapMessage(0, WireCall.LAST_FIELD), number);
     }

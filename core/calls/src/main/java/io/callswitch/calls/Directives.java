@@ -47,6 +47,17 @@ public final class Directives {
         }
     }
 
+    /** Returns whether the directive of {@code legId} could make a phone ring after the deadline at which its leg ends. */
+    public static boolean isExpiredDial(WireCall call, String legId, long nowMicros) {
+        WireLeg leg = call.findLeg(legId);
+        return leg != null
+                && leg.isUnansweredTarget()
+                && leg.getLastSignalSequence() == 0
+                && CallEngine.isDue(
+                        Calls.selectEarlierDeadline(leg.getRingDeadlineMicros(), call.getEndDeadlineMicros()),
+                        nowMicros);
+    }
+
     public static long getVersion(CallState call) {
         return call.getDirectiveVersionBase() + call.getSequence();
     }

@@ -9,12 +9,19 @@ import java.util.List;
  */
 public record EndTime(long micros, boolean estimated) {
     /** Exceeds the age of a healthy trunk's progress, and leaves 300 ms of a bill's 1 s tolerance to the clocks. */
-    private static final long MAX_UNCONFIRMED_MICROS = 700_000;
+    public static final long MAX_UNCONFIRMED_MICROS = 700_000;
 
-    /** Returns the legs whose bills would be estimates if a command released them now. */
-    public static List<WireLeg> listUnconfirmedLegs(WireCall call, CallContext context) {
+    /** Returns the legs whose bills would be estimates if a command released them now, or that may lack a signal before {@code timeMicros}. */
+    public static List<WireLeg> listUnconfirmedLegs(WireCall call, long timeMicros, CallContext context) {
         var now = new EndTime(context.getNowMicros(), false);
-        return Calls.filterLegs(call.getLegs(), leg -> !now.isConfirmed(leg, context));
+        return Calls.filterLegs(
+                call.getLegs(), leg -> !now.isConfirmed(leg, context) || context.mayLackSignals(leg, timeMicros));
+    }
+
+    /** Returns whether the ring timer of {@code leg} can fire with no signal lost and no estimate. */
+    public static boolean isRingDeadlineConfirmed(WireLeg leg, CallContext context) {
+        var deadline = new EndTime(leg.getRingDeadlineMicros(), false);
+        return deadline.isConfirmed(leg, context) && !context.mayLackSignals(leg, deadline.micros());
     }
 
     static EndTime estimateEnd(WireLeg leg, CallContext context) {

@@ -36,11 +36,13 @@ interface EventPayload {
     }
 
     /** The bill's leg omits its id, which the event has, and what only a live leg needs. */
-    static EventPayload ofBill(WireLeg leg, Hangups.Ending ending) {
+    static EventPayload ofBill(WireLeg leg, Hangups.Ending ending, boolean recordsDeparture) {
         return output -> {
             int billStart = output.beginMessage(Event.BILL_FIELD_NUMBER);
             int legStart = output.beginMessage(Bill.LEG_FIELD_NUMBER);
-            output.copyFields(leg, Leg.STATE_FIELD_NUMBER, Leg.HELD_AT_MICROS_FIELD_NUMBER);
+            output.copyFields(leg, Leg.STATE_FIELD_NUMBER, Leg.RINGING_AT_MICROS_FIELD_NUMBER);
+            output.writeFixed64(Leg.ANSWERED_AT_MICROS_FIELD_NUMBER, leg.getAnsweredAtMicros());
+            output.copyField(leg, Leg.HELD_AT_MICROS_FIELD_NUMBER);
             output.writeVarint(
                     Leg.HOLD_MICROS_FIELD_NUMBER,
                     Holds.sumHoldsBefore(leg, ending.time().micros()));
@@ -49,7 +51,11 @@ interface EventPayload {
             output.writeFixed64(Bill.ENDED_AT_MICROS_FIELD_NUMBER, ending.time().micros());
             output.writeVarint(Bill.CAUSE_FIELD_NUMBER, ending.cause());
             output.writeVarint(Bill.HUNG_UP_BY_FIELD_NUMBER, ending.initiator().getNumber());
-            output.writeBoolean(Bill.ESTIMATED_FIELD_NUMBER, ending.time().estimated());
+            output.writeBoolean(
+                    Bill.ESTIMATED_FIELD_NUMBER,
+                    ending.time().estimated()
+                            || Holds.isSumEstimated(leg, ending.time().micros()));
+            output.writeBoolean(Bill.RECORDS_DEPARTURE_FIELD_NUMBER, recordsDeparture);
             output.endContent(billStart);
         };
     }

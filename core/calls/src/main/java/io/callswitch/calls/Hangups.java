@@ -44,13 +44,15 @@ final class Hangups {
             Digits.finishGather(editor, leg, Reason.HANGUP);
         }
         Playbacks.finishPlaybacks(editor, leg.getLegId(), Reason.HANGUP);
+        QueueStays.recordHangup(editor, leg, ending.time());
         return createLegEvent(EventType.LEG_HANGUP, leg.getLegId())
-                .setPayload(EventPayload.ofBill(leg, ending))
+                .setPayload(EventPayload.ofBill(leg, ending, Departures.isRecorded(editor, leg, ending.time(), reason)))
                 .setReason(reason);
     }
 
     /** Releases the legs that have nobody left to talk to, and ends a call with no leg. */
     static void completeHangup(CallEditor editor, List<WireLeg> departedLegs, Reason reason) {
+        editor.setReleaseCause(Departures.resolvePeerCause(editor, departedLegs));
         for (WireLeg leg : Releases.selectLegs(editor.getCall(), departedLegs)) {
             releaseLeg(editor, leg, HangupCause.NORMAL_CLEARING, Reason.PEER_HANGUP);
         }

@@ -22,6 +22,8 @@ final class Joins {
     static void joinCalls(
             TransitionBuilder transition, WireCall addressed, WireCall other, long otherEventIndex, Command command) {
         validateSources(addressed, other, command.getDropLegIdsList());
+        requireUnexpired(addressed, transition.getNowMicros());
+        requireUnexpired(other, transition.getNowMicros());
         var merger = new CallPatch(other, new WireWriter(0));
         merger.mergeAttributes(addressed);
         WireCall attributeSource = merger.toCall();
@@ -91,6 +93,13 @@ final class Joins {
         }
     }
 
+    /** The target takes the deadline of {@code source}, whose timer waits for a trunk, so it would end the other legs in the past. */
+    private static void requireUnexpired(WireCall source, long nowMicros) {
+        if (CallEngine.isDue(source.getEndDeadlineMicros(), nowMicros)) {
+            throw Calls.createInvalidState("Call " + source.getCallId() + " has reached its max_duration_ms.");
+        }
+    }
+
     private static WireCall createTarget(
             String targetId,
             WireCall addressed,
@@ -145,6 +154,7 @@ final class Joins {
                 .setCaller(caller.equals(from) ? "" : caller)
                 .setFromCustomer(callerSide.isFromCustomer())
                 .setSupervised(transition.canWriteFormat3() && !conferenceId.isEmpty() && !partyConference)
+                .setConnectedThroughMicros(transition.canWriteFormat3() ? nowMicros : 0)
                 .toCall(CallIds.parseCallNumber(targetId));
     }
 

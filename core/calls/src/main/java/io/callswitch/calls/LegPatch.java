@@ -3,6 +3,7 @@ package io.callswitch.calls;
 import io.callswitch.protocol.proto.Event;
 import io.callswitch.protocol.proto.Gather;
 import io.callswitch.protocol.proto.Leg;
+import io.callswitch.protocol.proto.RecentHolds;
 import io.callswitch.protocol.wire.WireEditor;
 
 /** Changes the fields of {@code leg} within a {@link CallPatch}. */
@@ -38,6 +39,19 @@ record LegPatch(WireLeg leg, WireEditor editor) {
     void addFinishedHold(long durationMicros) {
         editor.setVarint(Leg.HOLD_MICROS_FIELD_NUMBER, leg.getHoldMicros() + durationMicros);
         editor.setContent(Leg.RECENT_HOLDS_FIELD_NUMBER, Holds.appendHold(leg, durationMicros));
+    }
+
+    void setFinishedHolds(long totalMicros, RecentHolds holds) {
+        editor.setVarint(Leg.HOLD_MICROS_FIELD_NUMBER, totalMicros);
+        editor.setMessage(Leg.RECENT_HOLDS_FIELD_NUMBER, holds);
+    }
+
+    void markHoldsIncomplete() {
+        editor.setVarint(Leg.HOLDS_INCOMPLETE_FIELD_NUMBER, 1);
+    }
+
+    void setSignaledAnswerMicros(long timeMicros) {
+        editor.setFixed64(Leg.SIGNALED_ANSWER_MICROS_FIELD_NUMBER, timeMicros);
     }
 
     void setUnmaskedAtMicros(long timeMicros) {

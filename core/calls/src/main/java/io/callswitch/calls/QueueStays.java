@@ -3,6 +3,7 @@ package io.callswitch.calls;
 import io.callswitch.protocol.proto.Event.Reason;
 import io.callswitch.protocol.proto.QueueStay;
 import java.util.List;
+import java.util.Objects;
 
 /** Follows the leg that waits in a queue. An answer ends its wait, and the stay remains open for {@code dequeue}. */
 final class QueueStays {
@@ -30,19 +31,44 @@ final class QueueStays {
                 : event;
     }
 
+    /** Returns the earliest answer of {@code stay}, or 0. */
+    static long getAnsweredAtMicros(QueueStay stay) {
+        return stay.getSignaledAnswerMicros() != 0 ? stay.getSignaledAnswerMicros() : stay.getAnsweredAtMicros();
+    }
+
+    /** Keeps the {@code end} of {@code leg}, or the cause of an estimate, for the rest of the action, if the call's stay is for that leg. */
+    static void recordHangup(CallEditor editor, WireLeg leg, EndTime end) {
+        if (editor.getCall().hasQueueStay()
+                && leg.hasId(editor.getCall().getQueueStay().getLegId())) {
+            editor.setStayEnd(
+                    end.estimated() ? new EndTime(editor.getReleaseCause().micros(), true) : end);
+        }
+    }
+
     /** Closes the stay of a leg that hung up while it waited, in a call that continues. */
     static void closeIfAbandoned(CallEditor editor) {
         WireCall call = editor.getCall();
-        if (isWaiting(call) && call.findLeg(getLegId(call)) == null) {
+        if ((isWaiting(call) && call.findLeg(getLegId(call)) == null) || isAnsweredAfterHangup(editor)) {
             closeAtHangup(editor);
         }
     }
 
     static void closeAtHangup(CallEditor editor) {
-        QueueStay stay = editor.getCall().getQueueStay().toBuilder()
-                .setEndedAtMicros(editor.getReleaseCause().micros())
-                .build();
-        editor.emitEvent(RoutingCommands.createDequeuedEvent(stay, Reason.HANGUP));
+        EndTime end = Objects.requireNonNullElse(editor.getStayEnd(), editor.getReleaseCause());
+        QueueStay.Builder stay = editor.getCall().getQueueStay().toBuilder().setEndedAtMicros(end.micros());
+        if (isAnsweredAfterHangup(editor)) {
+            stay.clearAnsweredAtMicros().clearSignaledAnswerMicros();
+        }
+        editor.emitEvent(RoutingCommands.createDequeuedEvent(stay.build(), Reason.HANGUP));
+    }
+
+    /** An estimate errs short, so it does not show that the leg was gone at the answer. */
+    private static boolean isAnsweredAfterHangup(CallEditor editor) {
+        EndTime end = editor.getStayEnd();
+        return end != null
+                && !end.estimated()
+                && editor.getCall().hasQueueStay()
+                && end.micros() < getAnsweredAtMicros(editor.getCall().getQueueStay());
     }
 
     /** Returns whether a join continues the stay of {@code other}, and not that of {@code addressed}. */

@@ -67,7 +67,10 @@ final class RoutingCommands {
 
     static EventDraft createDequeuedEvent(QueueStay stay, Reason reason) {
         return createEvent(EventType.CALL_DEQUEUED)
-                .setPayload(EventPayload.ofQueueStay(stay))
+                .setPayload(EventPayload.ofQueueStay(stay.toBuilder()
+                        .setAnsweredAtMicros(QueueStays.getAnsweredAtMicros(stay))
+                        .clearSignaledAnswerMicros()
+                        .build()))
                 .setQueue(stay.getQueue())
                 .setReason(reason);
     }

@@ -27,28 +27,35 @@ final class Signals {
         }
         var transition = new TransitionBuilder(context);
         CallEditor editor = transition.editCall(call);
-        long occurredAtMicros = signal.getOccurredAtMicros();
-        if (occurredAtMicros <= 0 || occurredAtMicros > CallLimits.MAX_TIME_MICROS) {
-            occurredAtMicros = SignalTime.toTrunkMicros(leg, transition.getNowMicros());
-        }
-        if (signal.getType() == Signal.Type.HANGUP
-                && isAfterDeadline(call, leg, occurredAtMicros, context.getNowMicros())) {
-            return new SignalResult.Applied(
-                    CallEngine.expireTimers(call, context, other -> other.hasId(signal.getLegId())));
-        }
+        long occurredAtMicros = resolveOccurredAt(leg, signal, context.getNowMicros());
+        long timeMicros = CallEngine.resolveSignalMicros(leg, signal, context);
         if (leg.hasGather() && Digits.isAfterTimeout(leg, occurredAtMicros, context.getNowMicros())) {
             Digits.expireGather(editor, leg);
             leg = Calls.requireLeg(editor.getCall(), signal.getLegId());
         }
+        if (signal.getType() == Signal.Type.HANGUP) {
+            requireEarlierSignals(transition, call, signal.getLegId(), timeMicros);
+            expireEarlierTimers(editor, signal.getLegId(), timeMicros, context);
+            leg = editor.getCall().findLeg(signal.getLegId());
+            if (leg == null) {
+                return new SignalResult.Applied(transition.build());
+            }
+        }
+        if (LateSignals.isOvertaken(leg, signal, timeMicros, context.getNowMicros())) {
+            LateSignals.applySignal(editor, leg, signal, timeMicros);
+            return new SignalResult.Skipped(transition.build());
+        }
         EventDraft event = prepareEvent(editor, leg, signal, occurredAtMicros);
         if (event == null) {
-            editor.skipSignal(leg, expectedSequence);
+            editor.skipSignal(leg, expectedSequence, _ -> {});
             return new SignalResult.Skipped(transition.build());
         }
         editor.emitEvent(
                 event.setLegId(signal.getLegId()).setSignal(expectedSequence, occurredAtMicros, signal.getUserData()));
         if (signal.getType() == Signal.Type.HANGUP) {
             Hangups.completeHangup(editor, List.of(leg), Reason.HANGUP);
+        } else if (signal.getType() == Signal.Type.ANSWER && context.canWriteFormat3()) {
+            LateSignals.shortenWait(editor, signal.getLegId(), timeMicros);
         } else if (signal.getType() == Signal.Type.DTMF
                 && Digits.isCounted(leg, occurredAtMicros, editor.getNowMicros())) {
             Digits.finishGatherIfComplete(editor, signal.getLegId(), signal.getDigit());
@@ -56,13 +63,36 @@ final class Signals {
         return new SignalResult.Applied(transition.build());
     }
 
-    /** Returns whether a deadline of {@code leg} preceded its signal, but an outage delayed that timer. */
-    private static boolean isAfterDeadline(WireCall call, WireLeg leg, long occurredAtMicros, long nowMicros) {
-        long deadlineMicros = Calls.selectEarlierDeadline(call.getEndDeadlineMicros(), leg.getRingDeadlineMicros());
-        return CallEngine.isDue(deadlineMicros, nowMicros)
-                && deadlineMicros
-                        < SignalTime.resolveTime(leg, occurredAtMicros, nowMicros)
-                                .billedMicros();
+    /** Returns the time of {@code signal} on its trunk's clock. A signal with no valid time occurs at {@code nowMicros}. */
+    static long resolveOccurredAt(WireLeg leg, Signal signal, long nowMicros) {
+        long occurredAtMicros = signal.getOccurredAtMicros();
+        return occurredAtMicros <= 0 || occurredAtMicros > CallLimits.MAX_TIME_MICROS
+                ? SignalTime.toTrunkMicros(leg, nowMicros)
+                : occurredAtMicros;
+    }
+
+    /** An earlier hangup or ring timeout of another leg may release the leg {@code legId} before its hangup at {@code timeMicros}. */
+    private static void requireEarlierSignals(
+            TransitionBuilder transition, WireCall call, String legId, long timeMicros) {
+        for (WireLeg other : call.getLegs()) {
+            if (!other.hasId(legId)) {
+                transition.requireSignals(other, timeMicros - EndTime.MAX_UNCONFIRMED_MICROS);
+            }
+        }
+    }
+
+    /**
+     * Fires the delayed timers that precede the hangup of {@code legId} at {@code timeMicros}. Another leg that may have answered
+     * keeps ringing, unless the whole call has expired.
+     */
+    private static void expireEarlierTimers(CallEditor editor, String legId, long timeMicros, CallContext context) {
+        long limitMicros = Math.min(timeMicros - 1, context.getNowMicros());
+        boolean callExpired = CallEngine.isDue(editor.getCall().getEndDeadlineMicros(), limitMicros);
+        CallEngine.expireReleases(
+                editor,
+                limitMicros,
+                leg -> callExpired || leg.hasId(legId) || EndTime.isRingDeadlineConfirmed(leg, context),
+                /* includesEnd= */ true);
     }
 
     private static SignalResult locateLeg(WireCall call, Signal signal) {

@@ -117,6 +117,7 @@ final class Splits {
                 .setCaller(source.getCaller())
                 .setFromCustomer(source.getFromCustomer())
                 .setQueue(source.getQueue())
+                .setConnectedThroughMicros(transition.canWriteFormat3() ? transition.getNowMicros() : 0)
                 .setEndDeadlineMicros(source.getEndDeadlineMicros());
         for (Playback playback : source.getPlaybacksList()) {
             if (legs.stream().anyMatch(leg -> leg.getLegId().equals(playback.getLegId()))) {

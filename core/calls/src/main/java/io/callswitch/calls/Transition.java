@@ -13,7 +13,7 @@ import java.util.List;
  * @param changes every affected call, equal to what {@link CallReducer} derives. The sources of a join or split precede
  *     its targets, and a join also lists a source of another shard
  * @param directives what the trunks must be told once the entry is committed
- * @param unconfirmedLegs the released legs whose bills are estimates, because their trunks may hold earlier signals
+ * @param unconfirmedLegs the legs whose trunks may hold earlier signals, which could change the action or which it would discard
  * @param result a command's response, or the default instance for any other action
  */
 public record Transition(

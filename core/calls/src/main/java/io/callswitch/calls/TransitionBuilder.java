@@ -41,10 +41,18 @@ final class TransitionBuilder {
     /** Returns {@code cause}, or an estimate if {@code leg} is not known to have been live until then. */
     EndTime confirmEnd(WireLeg leg, EndTime cause, Reason reason) {
         if (cause.isConfirmed(leg, context) && !(reason == Reason.PEER_HANGUP && cause.mayLackAnswer(leg, context))) {
+            requireSignals(leg, cause.micros());
             return cause;
         }
         unconfirmedLegs.add(leg);
         return EndTime.estimateEnd(leg, context);
+    }
+
+    /** Asks the owner to delay the action while {@code leg} may have a signal before {@code timeMicros}. */
+    void requireSignals(WireLeg leg, long timeMicros) {
+        if (context.mayLackSignals(leg, timeMicros)) {
+            unconfirmedLegs.add(leg);
+        }
     }
 
     String allocateCallId() {

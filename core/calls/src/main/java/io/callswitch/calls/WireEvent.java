@@ -111,6 +111,12 @@ public final class WireEvent extends WireMessage {
                 .getMessage(Bill.LEG_FIELD_NUMBER, WireLeg.LAST_FIELD));
     }
 
+    /** Returns the end of the billed leg if the call's state keeps it, or else 0. */
+    long getDepartureMicros() {
+        WireMessage bill = getMessage(Event.BILL_FIELD_NUMBER, Bill.RECORDS_DEPARTURE_FIELD_NUMBER);
+        return bill.hasField(Bill.RECORDS_DEPARTURE_FIELD_NUMBER) ? bill.getLong(Bill.ENDED_AT_MICROS_FIELD_NUMBER) : 0;
+    }
+
     long getHangupCause() {
         return getMessage(Event.BILL_FIELD_NUMBER, Bill.CAUSE_FIELD_NUMBER).getLong(Bill.CAUSE_FIELD_NUMBER);
     }

@@ -3,12 +3,13 @@ package io.callswitch.calls;
 import io.callswitch.protocol.proto.ConferenceRole;
 import io.callswitch.protocol.proto.Gather;
 import io.callswitch.protocol.proto.Leg;
+import io.callswitch.protocol.proto.RecentHolds;
 import io.callswitch.protocol.wire.WireMessage;
 import io.callswitch.protocol.wire.WireReader;
 
 /** An encoded {@link Leg}. */
 public final class WireLeg extends WireMessage {
-    static final int LAST_FIELD = Leg.MASKING_ENDED_AT_MICROS_FIELD_NUMBER;
+    static final int LAST_FIELD = Leg.HOLDS_INCOMPLETE_FIELD_NUMBER;
 
     WireLeg(byte[] bytes, int fieldOffset) {
         super(bytes, fieldOffset, LAST_FIELD);
@@ -56,7 +57,7 @@ public final class WireLeg extends WireMessage {
     }
 
     /** Returns whether the leg's end would mean that a dialed phone was busy or did not answer. */
-    boolean isUnansweredTarget() {
+    public boolean isUnansweredTarget() {
         return !isInbound() && !isAnswered();
     }
 
@@ -106,7 +107,25 @@ public final class WireLeg extends WireMessage {
     long getLastSetUpMicros() {
         return Math.max(
                 getLong(Leg.CREATED_AT_MICROS_FIELD_NUMBER),
-                Math.max(getLong(Leg.RINGING_AT_MICROS_FIELD_NUMBER), getLong(Leg.ANSWERED_AT_MICROS_FIELD_NUMBER)));
+                Math.max(getLong(Leg.RINGING_AT_MICROS_FIELD_NUMBER), getAnsweredAtMicros()));
+    }
+
+    /** Returns the time of the answer for the bill, or 0. */
+    long getAnsweredAtMicros() {
+        return getLong(
+                hasField(Leg.SIGNALED_ANSWER_MICROS_FIELD_NUMBER)
+                        ? Leg.SIGNALED_ANSWER_MICROS_FIELD_NUMBER
+                        : Leg.ANSWERED_AT_MICROS_FIELD_NUMBER);
+    }
+
+    boolean hasIncompleteHolds() {
+        return hasField(Leg.HOLDS_INCOMPLETE_FIELD_NUMBER);
+    }
+
+    RecentHolds getRecentHolds() {
+        return hasField(Leg.RECENT_HOLDS_FIELD_NUMBER)
+                ? parseField(Leg.RECENT_HOLDS_FIELD_NUMBER, RecentHolds.parser())
+                : RecentHolds.getDefaultInstance();
     }
 
     long getHeldAtMicros() {
@@ -145,7 +164,7 @@ public final class WireLeg extends WireMessage {
         return parseMessage(Leg.parser());
     }
 
-    boolean hasGather() {
+    public boolean hasGather() {
         return hasField(Leg.GATHER_FIELD_NUMBER);
     }
 

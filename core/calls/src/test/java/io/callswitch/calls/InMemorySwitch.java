@@ -39,6 +39,7 @@ final class InMemorySwitch implements CallContext {
     final Map<String, CallState> calls = new HashMap<>();
     final Map<String, Directive> directives = new HashMap<>();
     final LiveCalls liveCalls = new LiveCalls();
+    boolean expectsLateSignals;
 
     private final Map<String, CallState> followerCalls = new HashMap<>();
     private long nowMicros = START_MICROS;
@@ -181,7 +182,13 @@ final class InMemorySwitch implements CallContext {
                     .isEqualTo(getCall(call.getCallId()).getNextDeadlineMicros());
         }
         calls.put(call.getCallId(), call.decodeState());
-        assertThat(followerCalls.get(call.getCallId()).toByteArray()).isEqualTo(call.toByteArray());
+        if (expectsLateSignals) {
+            // A signal that a command overtook has no event, so only the owner has its correction of the bill.
+            assertThat(CallJson.renderCall(followerCalls.get(call.getCallId()), 0, ""))
+                    .isEqualTo(CallJson.renderCall(call.decodeState(), 0, ""));
+        } else {
+            assertThat(followerCalls.get(call.getCallId()).toByteArray()).isEqualTo(call.toByteArray());
+        }
         // The directives that the events caused must equal what a new owner would send.
         var expectedDirectives = new ArrayList<LegDirective>();
         Directives.collectAll(call, expectedDirectives);

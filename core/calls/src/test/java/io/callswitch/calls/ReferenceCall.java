@@ -6,10 +6,12 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.LongSupplier;
 import tools.jackson.databind.JsonNode;
 
 /** A call of the {@link ReferenceModel}, with the rules that emit no event. */
 final class ReferenceCall {
+    LongSupplier clock;
     String id;
     String status = "active";
     int sequence;
@@ -23,6 +25,10 @@ final class ReferenceCall {
     boolean enqueued;
     /** Null once the stay is answered or closed. */
     ReferenceLeg waitingLeg;
+    /** The leg of the open stay, once that is answered. */
+    ReferenceLeg answeredLeg;
+
+    long answeredMillis;
 
     String recording = "none";
     boolean conference;
@@ -30,6 +36,8 @@ final class ReferenceCall {
     boolean bridged;
     boolean keepOnFailure;
     long deadlineMillis = Long.MAX_VALUE;
+    long connectedThroughMillis;
+    long ringingThroughMillis;
 
     static ReferenceLeg selectCustomer(List<ReferenceLeg> candidates) {
         return candidates.stream()
@@ -81,6 +89,8 @@ final class ReferenceCall {
 
     void endWaitIfAnswered(ReferenceLeg leg) {
         if (leg.isAudible() && leg.isAnswered() && !leg.equals(waitingLeg)) {
+            answeredLeg = waitingLeg == null ? answeredLeg : waitingLeg;
+            answeredMillis = waitingLeg == null ? answeredMillis : clock.getAsLong();
             waitingLeg = null;
         }
     }
@@ -99,6 +109,8 @@ final class ReferenceCall {
         enqueued = source.enqueued;
         queue = enqueued ? source.queue : queue;
         waitingLeg = source.waitingLeg;
+        answeredLeg = source.answeredLeg;
+        answeredMillis = source.answeredMillis;
         if (waitingLeg != null && dropped.contains(waitingLeg)) {
             waitingLeg = selectCustomer(
                     legs.stream().filter(leg -> !dropped.contains(leg)).toList());

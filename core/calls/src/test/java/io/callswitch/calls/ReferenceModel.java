@@ -271,6 +271,8 @@ final class ReferenceModel {
         ReferenceCall queued = source.waitingLeg == null ? primary : source.waitingLeg.call;
         queued.enqueued = source.enqueued;
         queued.waitingLeg = source.waitingLeg;
+        queued.answeredLeg = source.answeredLeg;
+        queued.answeredMillis = source.answeredMillis;
         moved.keepOnFailure = transfer && (command.has("keep_on_failure") || !command.has("to"));
         primary.recording = source.recording;
         moved.bridged = transfer;
@@ -312,7 +314,20 @@ final class ReferenceModel {
             return;
         }
         List<ReferenceLeg> departedLegs = List.copyOf(endingLegs);
+        List<ReferenceLeg> presentLegs = new ArrayList<>(call.legs);
         departedLegs.forEach(this::endLeg);
+        for (ReferenceLeg leg : departedLegs) {
+            long departureMillis = leg.isAudible() && leg.endMillis > leg.setUpMillis ? leg.endMillis : 0;
+            if (leg.isAnswered()) {
+                call.connectedThroughMillis = Math.max(call.connectedThroughMillis, departureMillis);
+            } else {
+                call.ringingThroughMillis = Math.max(call.ringingThroughMillis, departureMillis);
+            }
+        }
+        causeMillis = Math.max(causeMillis, call.connectedThroughMillis);
+        if (departedLegs.stream().noneMatch(ReferenceLeg::isAnswered)) {
+            causeMillis = Math.max(causeMillis, call.ringingThroughMillis);
+        }
         call.selectReleasedLegs(departedLegs).forEach(this::endLeg);
         if (call.legs.isEmpty()) {
             finishPlaybacks(call, "");
@@ -323,6 +338,10 @@ final class ReferenceModel {
             emitEvent(call, "call.ended", "");
             call.status = "ended";
         } else if (call.waitingLeg != null && call.waitingLeg.call == null) {
+            dequeueCall(call);
+        } else if (presentLegs.contains(call.answeredLeg)
+                && call.answeredLeg.call == null
+                && call.answeredLeg.endMillis < call.answeredMillis) {
             dequeueCall(call);
         }
     }
@@ -369,6 +388,7 @@ final class ReferenceModel {
         if (call.enqueued) {
             call.enqueued = false;
             call.waitingLeg = null;
+            call.answeredLeg = null;
             emitEvent(call, "call.dequeued", "");
         }
     }
@@ -381,6 +401,8 @@ final class ReferenceModel {
 
     private ReferenceCall addCall() {
         var call = new ReferenceCall();
+        call.clock = () -> nowMillis;
+        call.connectedThroughMillis = nowMillis;
         call.id = "c0-" + Integer.toString(calls.size() + 1, 36);
         calls.put(call.id, call);
         return call;

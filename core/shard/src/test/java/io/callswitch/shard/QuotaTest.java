@@ -48,6 +48,23 @@ class QuotaTest {
     }
 
     @Test
+    void appliesRefusedAnswerBeforeHangupCommand() {
+        cluster.feed.available = false;
+        sendUpdates(40, 10_000);
+        Signal answer = createSignal(call, 1, Signal.Type.ANSWER);
+        assertThat(cluster.sendSignal(answer).awaitError()).isEqualTo(ErrorCode.OVERLOADED);
+
+        var hangup = cluster.sendCommand(call.getCallId(), cluster.createCommand(Command.Type.HANGUP));
+        cluster.runFor(SECOND);
+        cluster.sendSignal(answer).awaitValue();
+        hangup.awaitValue();
+
+        cluster.feed.available = true;
+        cluster.verifyConvergence();
+        assertThat(cluster.feed.getEvents(EventType.LEG_ANSWERED)).hasSize(1);
+    }
+
+    @Test
     void refusesNewCallsAndThenCommandsWhileFeedIsDownAndPublishesAllAfterwards() {
         cluster.feed.available = false;
         sendUpdates(25, 10_000);

@@ -13,6 +13,7 @@ final class BillRules {
     private long answeredAtMicros;
     private long endedAtMicros;
     private long answerSignalMicros;
+    private long answerCommandMicros;
     private long hangupSignalMicros;
     private boolean estimated;
 
@@ -34,6 +35,10 @@ final class BillRules {
             case "leg.hangup" -> hangupSignalMicros = event.getOccurredAtMicros();
             default -> {}
         }
+    }
+
+    long getLastCommandMicros() {
+        return clock.getLastCommandMicros();
     }
 
     /** Checks the bill in {@code hangup}, after {@link #applyEvent}. */
@@ -58,6 +63,12 @@ final class BillRules {
                         hangup.getTimeMicros() + TOLERANCE_MICROS);
             }
             return;
+        }
+        if (answeredAtMicros != 0 && answerSignalMicros == 0) {
+            // An answer signal that a command overtook has no event, so checkPhone verifies an earlier time.
+            answerCommandMicros = answeredAtMicros;
+            answeredAtMicros = Math.clamp(
+                    Event.toMicros(bill.answeredAt()), Math.min(createdAtMicros, answeredAtMicros), answeredAtMicros);
         }
         if (released) {
             checkRelease(legId, cause);
@@ -94,7 +105,13 @@ final class BillRules {
         boolean answerRequired = !estimated
                 && phone.answeredAtMicros() != 0
                 && phone.answeredAtMicros() < endedAtMicros - TOLERANCE_MICROS;
-        if (answerSignalMicros != 0 || (billedAsUnanswered && answerRequired)) {
+        boolean answerOvertaken = hangupSignalMicros != 0
+                && phone.answeredAtMicros() != 0
+                && phone.answeredAtMicros() < answerCommandMicros - 2 * TOLERANCE_MICROS;
+        if (answerSignalMicros != 0
+                || answerOvertaken
+                || answeredAtMicros < answerCommandMicros
+                || (billedAsUnanswered && answerRequired)) {
             checkRange(
                     legId,
                     "answered_at",

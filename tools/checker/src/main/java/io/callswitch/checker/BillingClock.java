@@ -10,6 +10,7 @@ final class BillingClock {
 
     private long earliestMicros;
     private long correctionMicros;
+    private long commandMicros;
 
     BillingClock(long createdAtMicros) {
         earliestMicros = createdAtMicros;
@@ -20,6 +21,11 @@ final class BillingClock {
         return earliestMicros;
     }
 
+    /** Returns the trunk's time at the last {@code answer}, {@code hold} or {@code unhold} command, or 0. */
+    long getLastCommandMicros() {
+        return commandMicros == 0 ? 0 : commandMicros - correctionMicros;
+    }
+
     /** Returns the time at which the bill counts {@code event}, or 0 if it does not count it. */
     long applyEvent(Event event) {
         if (!BILLED_TYPES.contains(event.type())) {
@@ -27,6 +33,7 @@ final class BillingClock {
         }
         long receivedAtMicros = event.getTimeMicros();
         if (event.signalSequence() == 0) {
+            commandMicros = event.type().equals("leg.hangup") ? commandMicros : receivedAtMicros;
             return receivedAtMicros;
         }
         long timeMicros = event.getOccurredAtMicros() + correctionMicros;

@@ -16,6 +16,8 @@ final class CallContentRules {
     void applyEvent(CallModel call, Event event) {
         if (event.sequence() == 1) {
             call.releaseCauses.applyFirstEvent(event);
+        } else if (event.type().equals("leg.role_changed")) {
+            call.releaseCauses.setRole(event.legId(), event.data().role());
         }
         switch (event.type()) {
             case "call.created", "call.joined", "leg.created" -> addLegs(call, event);

@@ -30,6 +30,9 @@ final class CallModel {
 
     boolean stayAnswered;
 
+    /** The latest time that the first answer of that stay can have. */
+    long stayAnsweredAtMicros;
+
     /** The time of an action that must end the call. */
     @Nullable
     String requiredEndTime;

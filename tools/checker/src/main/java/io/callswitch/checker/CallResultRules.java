@@ -31,7 +31,7 @@ final class CallResultRules {
             case "leg.created" ->
                 getParty(event.legId()).releasedIfAlone = !event.data().keepAlone();
             case "call.split" -> getParty(event.legId()).releasedIfAlone = false;
-            case "leg.answered" -> answerOthers(call, event.legId());
+            case "leg.answered" -> answerOthers(call, event.legId(), event);
             case "leg.hangup" -> removeParty(call, event);
             case "call.enqueued" -> startStay(call, event);
             case "call.dequeued" -> checkStay(call, event);
@@ -61,19 +61,26 @@ final class CallResultRules {
                     .filter(leg -> leg.answeredAt() != null)
                     .map(leg -> Objects.requireNonNull(leg.legId()))
                     .filter(legId -> !getParty(legId).everEnqueued)
-                    .forEach(legId -> answerOthers(call, legId));
+                    .forEach(legId -> answerOthers(call, legId, event));
         }
     }
 
     /** In a conference, the leg may be a monitor, who answers nobody. */
-    private static void answerOthers(CallModel call, String legId) {
-        if (!call.conference && call.waitingLegId != null && !call.waitingLegId.equals(legId)) {
+    private static void answerOthers(CallModel call, String legId, Event event) {
+        if (!call.stayAnswered && !call.conference && call.waitingLegId != null && !call.waitingLegId.equals(legId)) {
             call.stayAnswered = true;
+            call.stayAnsweredAtMicros = Math.max(event.getTimeMicros(), event.getOccurredAtMicros());
         }
     }
 
     private void removeParty(CallModel call, Event event) {
         parties.remove(event.legId());
+        // A delayed hangup or deadline can precede the answer.
+        if (event.legId().equals(call.waitingLegId)
+                && !event.data().estimated()
+                && Event.toMicros(event.data().endedAt()) < call.stayAnsweredAtMicros) {
+            call.stayAnswered = false;
+        }
         maskings.remove(event.legId());
         boolean talked =
                 event.data().answeredAt() != null && event.data().reason().equals("hangup");

@@ -77,7 +77,8 @@ record Event(
             @Nullable String playbackId,
             @Nullable String gatherId,
             @Nullable String recordingId,
-            @Nullable String stayId) {
+            @Nullable String stayId,
+            String role) {
         /** Returns the activity whose id this object has. */
         Activity getActivity() {
             if (playbackId != null) {

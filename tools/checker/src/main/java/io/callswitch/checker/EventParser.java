@@ -119,6 +119,7 @@ record EventParser(JsonReader reader) {
         String gatherId = null;
         String recordingId = null;
         String stayId = null;
+        String role = "";
         reader.beginObject();
         for (String name = reader.readName(); name != null; name = reader.readName()) {
             switch (name) {
@@ -151,6 +152,7 @@ record EventParser(JsonReader reader) {
                 case "playback_id" -> playbackId = reader.readString();
                 case "gather_id" -> gatherId = reader.readString();
                 case "recording_id" -> recordingId = reader.readString();
+                case "role" -> role = reader.readSymbol();
                 case "stay_id" -> stayId = reader.readString();
                 default -> reader.skipValue();
             }
@@ -185,7 +187,8 @@ record EventParser(JsonReader reader) {
                 playbackId,
                 gatherId,
                 recordingId,
-                stayId);
+                stayId,
+                role);
     }
 
     private RelatedCall readRelatedCall() {

@@ -61,6 +61,7 @@ final class LegModel {
         state = state.applyEvent(event.type());
         signals.applyEvent(event, state);
         bill.applyEvent(event);
+        signals.setLastCommandMicros(bill.getLastCommandMicros());
         if (event.type().equals("playback.finished") && event.signalSequence() != 0) {
             completedPlaybackIds.add(event.data().getActivity().id());
         }

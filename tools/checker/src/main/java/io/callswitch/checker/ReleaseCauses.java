@@ -1,10 +1,16 @@
 package io.callswitch.checker;
 
+import java.util.HashSet;
+import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /** Derives the time of the cause of each release in one call. */
 final class ReleaseCauses {
     private long expiresAtMicros = Long.MAX_VALUE;
+    private final Set<String> inaudibleLegIds = new HashSet<>(0);
+    private long connectedThroughMicros;
+    private long ringingThroughMicros;
     private long previousHangupMicros;
     private Cause peerCause = new Cause(0, 0, false);
 
@@ -18,6 +24,18 @@ final class ReleaseCauses {
     void applyFirstEvent(Event event) {
         if (event.data().expiresAt() != null) {
             expiresAtMicros = Event.toMicros(event.data().expiresAt());
+        }
+        if (!Set.of("incoming", "originate").contains(event.data().reason())) {
+            connectedThroughMicros = event.getTimeMicros();
+        }
+        event.data().legs().forEach(leg -> setRole(Objects.requireNonNull(leg.legId()), leg.role()));
+    }
+
+    void setRole(String legId, String role) {
+        if (role.equals("monitor") || role.equals("whisper")) {
+            inaudibleLegIds.add(legId);
+        } else {
+            inaudibleLegIds.remove(legId);
         }
     }
 
@@ -36,18 +54,31 @@ final class ReleaseCauses {
             default -> new Cause(latestMicros, latestMicros, false);
         };
         previousHangupMicros = timeMicros;
+        // A leg that ends after its set-up shows the exact time of its cause.
+        Event.Data bill = hangup.data();
+        boolean exact = Stream.of(bill.createdAt(), bill.ringingAt(), bill.answeredAt())
+                .allMatch(time -> Event.toMicros(time) < Event.toMicros(bill.endedAt()));
         if (hangup.signalSequence() != 0) {
             peerCause = new Cause(endedAtMicros, endedAtMicros, false);
         } else if (hangup.data().estimated() && !cause.estimated()) {
             peerCause = cause;
         } else {
-            // A leg that ends after its set-up shows the exact time of its cause.
-            Event.Data bill = hangup.data();
-            boolean exact = Stream.of(bill.createdAt(), bill.ringingAt(), bill.answeredAt())
-                    .allMatch(time -> Event.toMicros(time) < Event.toMicros(bill.endedAt()));
             long causeMicros = Math.min(endedAtMicros, latestMicros);
             peerCause = new Cause(exact ? causeMicros : cause.earliestMicros(), causeMicros, cause.estimated());
         }
+        boolean answered = bill.answeredAt() != null;
+        if (!inaudibleLegIds.remove(hangup.legId()) && exact) {
+            connectedThroughMicros = Math.max(connectedThroughMicros, answered ? endedAtMicros : 0);
+            ringingThroughMicros = Math.max(ringingThroughMicros, answered ? 0 : endedAtMicros);
+        }
+        // The peers were not alone before the join or split that created their call, or before a later party's
+        // departure.
+        long aloneMicros =
+                Math.min(latestMicros, Math.max(connectedThroughMicros, answered ? 0 : ringingThroughMicros));
+        peerCause = new Cause(
+                Math.max(peerCause.earliestMicros(), aloneMicros),
+                Math.max(peerCause.latestMicros(), aloneMicros),
+                peerCause.estimated());
         return cause;
     }
 }

@@ -28,6 +28,7 @@ final class SignalTracker {
     private int stateBits = toBit(LegState.UNKNOWN);
 
     private long lastAppliedSequence;
+    private long lastCommandMicros;
 
     SignalTracker(Findings findings) {
         this.findings = findings;
@@ -66,6 +67,11 @@ final class SignalTracker {
 
     boolean hasConfirmedSignals() {
         return firstPending != null && firstPending.commandCountAtConfirmation != UNCONFIRMED;
+    }
+
+    /** A hold or unhold before {@code timeMicros} must not undo the command of that time. */
+    void setLastCommandMicros(long timeMicros) {
+        lastCommandMicros = timeMicros;
     }
 
     void resetState(LegState state) {
@@ -121,7 +127,11 @@ final class SignalTracker {
     /** Another leg or a command may have finished a playback first. */
     private boolean requiresEvent(Observation.Signal signal) {
         String eventType = getEventType(signal);
+        boolean overtaken = signal.type().endsWith("hold")
+                && signal.occurredAtMicros() != 0
+                && signal.occurredAtMicros() < lastCommandMicros;
         return !eventType.equals(PLAYBACK_FINISHED)
+                && !overtaken
                 && listStates().stream().allMatch(state -> state != LegState.UNKNOWN && state.permitsEvent(eventType));
     }
 

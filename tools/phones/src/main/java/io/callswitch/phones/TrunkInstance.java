@@ -19,6 +19,7 @@ final class TrunkInstance {
     private final long startMicros;
     private long nextScanUptimeMicros;
     private long confirmedThroughUptimeMicros;
+    private long allConfirmedThroughUptimeMicros;
 
     TrunkInstance(Scheduler scheduler, long instanceId, Collection<TrunkLeg> unconfirmedLegs) {
         this.scheduler = scheduler;
@@ -48,9 +49,12 @@ final class TrunkInstance {
         long wallMicros = scheduler.getWallMicros();
         if (uptimeMicros >= nextScanUptimeMicros) {
             long oldestMicros = wallMicros;
+            long oldestOfAnyTypeMicros = wallMicros;
             for (TrunkLeg leg : unconfirmedLegs) {
                 oldestMicros = leg.getConfirmedThroughMicros(oldestMicros);
+                oldestOfAnyTypeMicros = leg.getOldestUnconfirmedMicros(oldestOfAnyTypeMicros);
             }
+            allConfirmedThroughUptimeMicros = uptimeMicros - (wallMicros - oldestOfAnyTypeMicros);
             confirmedThroughUptimeMicros = uptimeMicros - (wallMicros - oldestMicros);
             nextScanUptimeMicros = uptimeMicros + SCAN_INTERVAL_MICROS;
         }
@@ -58,9 +62,11 @@ final class TrunkInstance {
                 .setRequest(request)
                 .setInstanceId(instanceId)
                 .setUptimeMicros(uptimeMicros)
+                .setAnySignalAgeMicros(uptimeMicros - allConfirmedThroughUptimeMicros)
                 .setSignalAgeMicros(uptimeMicros - confirmedThroughUptimeMicros);
         for (TrunkLeg leg : requestedLegs) {
             report.putSignalAgeMicrosByLeg(leg.getLegId(), wallMicros - leg.getConfirmedThroughMicros(wallMicros));
+            report.putAnySignalAgeMicrosByLeg(leg.getLegId(), wallMicros - leg.getOldestUnconfirmedMicros(wallMicros));
             report.putDigitAgeMicrosByLeg(leg.getLegId(), leg.getDigitAgeMicros(wallMicros));
         }
         return report.build();

@@ -82,6 +82,12 @@ public final class TrunkLeg {
         return findOldestUnconfirmedMicros(BILLED_TYPES, wallMicros);
     }
 
+    /** Returns the time of the oldest unconfirmed signal of any type, at most {@code wallMicros}. */
+    long getOldestUnconfirmedMicros(long wallMicros) {
+        Signal oldest = unconfirmedSignals.peek();
+        return oldest == null ? wallMicros : Math.min(wallMicros, oldest.getOccurredAtMicros());
+    }
+
     long getDigitAgeMicros(long wallMicros) {
         return wallMicros - findOldestUnconfirmedMicros(Set.of(Signal.Type.DTMF), wallMicros);
     }

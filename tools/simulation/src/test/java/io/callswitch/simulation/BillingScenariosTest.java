@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 import static org.assertj.core.api.Assertions.within;
 
+import io.callswitch.protocol.CallIds;
 import io.callswitch.protocol.Trunks;
 import io.callswitch.protocol.proto.Bill;
 import io.callswitch.protocol.proto.CommandResult;
@@ -333,6 +334,211 @@ class BillingScenariosTest {
         runSeconds(10);
 
         assertBill(caller, Reason.TRUNK_LOST, 30, true);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"peer", "command", "timer"})
+    void appliesDelayedDigitAndSpeechBeforeRelease(String cause) {
+        CommandResult caller = originateCall("100", cause.equals("timer") ? ",'max_duration_ms':3000" : "");
+        CommandResult agent = originateCall(cause.equals("peer") ? "talk-3000" : "100", "");
+        String callId = scenario.joinCalls(caller.getCallId(), "bridge", agent.getCallId())
+                .getCallId();
+        runSeconds(1);
+
+        MessageInterceptor interceptor = dropSignals(caller);
+        typeDigit(caller, "1");
+        sendSignal(caller, Signal.newBuilder().setType(Signal.Type.SPEECH).setText("yes"));
+        runSeconds(2);
+        if (cause.equals("command")) {
+            scenario.client.submitCommand(callId, scenario.client.parseCommand("{'type':'hangup'}"), _ -> {});
+        }
+        runSeconds(0.5);
+        scenario.simulation.getNetwork().removeInterceptor(interceptor);
+        runSeconds(2);
+
+        assertThat(scenario.getEvents()).extracting(Event::getText).containsSubsequence("1", "yes");
+        assertThat(scenario.getEvents(EventType.LEG_HANGUP))
+                .hasSize(2)
+                .noneMatch(event -> event.getBill().getEstimated());
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void keepsDelayedAnswerThatPrecedesCommandOrTimerByLessThanOneSecond(boolean timer) {
+        CommandResult call = originateCall("no-answer", timer ? ",'ring_timeout_ms':1300" : "");
+        runSeconds(1);
+
+        MessageInterceptor interceptor = dropSignals(call);
+        sendSignal(call, Signal.newBuilder().setType(Signal.Type.ANSWER));
+        runSeconds(0.3);
+        if (!timer) {
+            submitLegCommand(call, "hangup");
+        }
+        runSeconds(0.1);
+        scenario.simulation.getNetwork().removeInterceptor(interceptor);
+        runSeconds(2);
+
+        assertThat(scenario.getEvents(EventType.LEG_ANSWERED)).hasSize(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"'dequeue'", "'enqueue','queue':'support'", "'stop_recording'"})
+    void appliesDelayedHangupBeforeCommandThatClosesStayOrRecording(String command) {
+        CommandResult caller = originateCall("talk-1000", "");
+        scenario.sendCommand(caller.getCallId(), "{'type':'enqueue','queue':'sales'}");
+        scenario.sendCommand(caller.getCallId(), "{'type':'start_recording'}");
+        runSeconds(0.5);
+
+        MessageInterceptor interceptor = dropSignals(caller);
+        runSeconds(3);
+        scenario.client.submitCommand(
+                caller.getCallId(), scenario.client.parseCommand("{'type':" + command + "}"), _ -> {});
+        runSeconds(0.2);
+        scenario.simulation.getNetwork().removeInterceptor(interceptor);
+        runSeconds(2);
+
+        assertThat(scenario.getEvents())
+                .filteredOn(event ->
+                        event.getType() == EventType.CALL_DEQUEUED || event.getType() == EventType.RECORDING_STOPPED)
+                .extracting(Event::getReason)
+                .containsExactly(Reason.HANGUP, Reason.HANGUP);
+    }
+
+    @Test
+    void firesOverdueRingTimeoutBeforeHangupCommand() {
+        CommandResult call = originateCall("no-answer", ",'ring_timeout_ms':1000");
+        runSeconds(0.1);
+        scenario.simulation.getNetwork().isolate(TRUNK_ID);
+        runSeconds(2.5);
+        submitLegCommand(call, "hangup");
+        scenario.simulation.getNetwork().heal();
+        runSeconds(2);
+
+        assertThat(scenario.getEvents(EventType.LEG_HANGUP))
+                .extracting(Event::getReason)
+                .containsExactly(Reason.RING_TIMEOUT);
+    }
+
+    @Test
+    void firesRingTimeoutWhileThatOfAnotherTrunkWaits() {
+        CommandResult caller = scenario.createCall("");
+        scenario.sendCommand(
+                caller.getCallId(), "{'type':'dial','to':'no-answer','trunk':'simulator','ring_timeout_ms':2000}");
+        runSeconds(0.5);
+        scenario.simulation.getNetwork().isolate(TRUNK_ID);
+        runSeconds(5);
+
+        CommandResult second =
+                scenario.sendCommand(caller.getCallId(), "{'type':'dial','to':'1','ring_timeout_ms':2000}");
+        runSeconds(2.6);
+
+        assertThat(scenario.getEvents(EventType.LEG_HANGUP))
+                .extracting(Event::getLegId)
+                .containsExactly(second.getLegId());
+    }
+
+    @Test
+    void dialsNoPhoneAfterItsRingDeadline() {
+        scenario.simulation.getNetwork().isolate(TRUNK_ID);
+        originateCall("100", ",'ring_timeout_ms':2000");
+        runSeconds(10);
+        scenario.simulation.getNetwork().heal();
+        runSeconds(3);
+
+        assertThat(scenario.getEvents(EventType.LEG_ANSWERED)).isEmpty();
+        assertThat(scenario.getEvents(EventType.LEG_HANGUP))
+                .extracting(Event::getReason)
+                .containsExactly(Reason.RING_TIMEOUT);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void waitsForRetriedSignalOfManualTrunkAfterOutage(boolean gather) {
+        CommandResult call = scenario.createCall(gather ? "" : ",'max_duration_ms':5000");
+        if (gather) {
+            scenario.sendCommand(
+                    call.getCallId(),
+                    "{'type':'gather','max_digits':1,'timeout_ms':5000,'leg_id':'" + call.getLegId() + "'}");
+        }
+        List<SimulatedNode> majority = scenario.cluster.getNodes(Role.SWITCH).subList(0, 2);
+        majority.forEach(node -> node.getMachine().pause());
+        runSeconds(2);
+        long occurredAtMicros = scenario.simulation.getMachine(TRUNK_ID).getWallMicros();
+        runSeconds(5);
+        majority.forEach(node -> node.getMachine().resume());
+        runSeconds(1.5);
+
+        scenario.client.submitSignal(Scenario.createSignal(call, 1, gather ? Signal.Type.DTMF : Signal.Type.HANGUP)
+                .setDigit(gather ? "5" : "")
+                .setOccurredAtMicros(occurredAtMicros)
+                .build());
+        runSeconds(5);
+
+        assertThat(scenario.getEvents(gather ? EventType.GATHER_FINISHED : EventType.LEG_HANGUP))
+                .extracting(Event::getReason)
+                .containsExactly(gather ? Reason.MAX_DIGITS : Reason.HANGUP);
+    }
+
+    @Test
+    void endsEveryLegOfRestartedTrunkAsLost() {
+        CommandResult first = originateCall("100", "");
+        scenario.joinCalls(first.getCallId(), "bridge", originateCall("100", "").getCallId());
+        runSeconds(2);
+
+        scenario.phones.restartProcess();
+        runSeconds(2);
+
+        assertThat(scenario.getEvents(EventType.LEG_HANGUP))
+                .extracting(Event::getReason)
+                .containsExactly(Reason.TRUNK_LOST, Reason.TRUNK_LOST);
+    }
+
+    @Test
+    void estimatesLegThatPrecedesProcessOfItsTrunk() {
+        scenario.simulation.getNetwork().isolate(TRUNK_ID);
+        runSeconds(5);
+        CommandResult caller = createQueuedCaller();
+        runSeconds(2);
+        scenario.phones.restartProcess();
+        scenario.simulation.getNetwork().heal();
+        runSeconds(20);
+
+        scenario.phones.restartProcess();
+        runSeconds(2);
+
+        assertBill(caller, Reason.TRUNK_LOST, 22, true);
+    }
+
+    @Test
+    void keepsCommandBehindLocalJoinThatWaitsForOtherSource() {
+        CommandResult agent = scenario.createCall("");
+        CommandResult conference = scenario.joinCalls(
+                agent.getCallId(), "conference", scenario.createCall("").getCallId());
+        CommandResult other;
+        do {
+            other = originateCall("100", "");
+        } while (CallIds.parseShard(other.getCallId()) != CallIds.parseShard(conference.getCallId()));
+        runSeconds(1);
+        scenario.simulation.getNetwork().isolate(TRUNK_ID);
+        runSeconds(1);
+
+        for (String json : List.of(
+                "{'type':'attended_transfer','other_call_id':'%s','drop_leg_ids':['%s']}"
+                        .formatted(other.getCallId(), agent.getLegId()),
+                "{'type':'start_recording'}")) {
+            scenario.client.sendCommandOnce(
+                    scenario.getOwner(agent.getCallId()),
+                    conference.getConferenceId(),
+                    scenario.client.parseCommand(json),
+                    _ -> {});
+            runSeconds(0.1);
+        }
+        scenario.simulation.getNetwork().heal();
+        runSeconds(2);
+
+        assertThat(scenario.getEvents())
+                .extracting(Event::getType)
+                .containsSubsequence(EventType.CALL_JOINED, EventType.CALL_JOINED, EventType.RECORDING_STARTED);
     }
 
     private CommandResult createQueuedCaller() {

@@ -1,6 +1,7 @@
 package io.callswitch.shard.owner;
 
 import io.callswitch.calls.CallEngine;
+import io.callswitch.calls.EndTime;
 import io.callswitch.calls.Transition;
 import io.callswitch.calls.WireCall;
 import io.callswitch.calls.WireLeg;
@@ -9,6 +10,7 @@ import io.callswitch.runtime.Scheduler;
 import io.callswitch.shard.owner.OwnerCounters.Name;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.Comparator;
+import java.util.List;
 import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.TreeSet;
@@ -79,35 +81,69 @@ final class CallTimers {
             }
             WireCall call = Objects.requireNonNull(proposer.findCall(deadline.callNumber()));
             if (locks.findLock(call) == null) {
-                expireTimers(call, nowMicros);
+                expireTimers(call, /* polling= */ true);
             }
         }
     }
 
-    /** Fires the gather timeouts that waited for a report on the legs of the call {@code callId}. */
-    private void resumeCall(String callId) {
-        WireCall call = CallIds.isCallId(callId) ? proposer.resolveCall(callId) : null;
-        if (call != null
-                && streamDueGathers(call, node.getWallMicros()).anyMatch(proposer.getLiveness()::hasAllDigits)) {
-            updateDeadline(call.getNumber(), call.getNextDeadlineMicros());
+    /** Returns false if no overdue timer of {@code call} must precede {@code task}. Otherwise it fires, and the task runs again. */
+    boolean fireBeforeCommand(WireCall call, RequestTask task) {
+        boolean fired = ReleaseWaits.dependsOnEarlierSignals(task.getRequest().getCommand())
+                && call.getNextDeadlineMicros() <= proposer.getNowMicros()
+                && expireTimers(call, /* polling= */ false);
+        if (fired) {
+            tasks.resumeTasksFirst(List.of(task));
         }
+        return fired;
     }
 
-    /** A phone may have answered, typed or hung up before the deadline, so its timer waits until the trunk reports or times out. */
-    private void expireTimers(WireCall call, long nowMicros) {
+    /** Fires the timers that waited for a report on the legs of the call {@code callId}. */
+    private void resumeCall(String callId) {
+        WireCall reported = CallIds.isCallId(callId) ? proposer.resolveCall(callId) : null;
+        if (reported == null || reported.getNextDeadlineMicros() > node.getWallMicros()) {
+            return;
+        }
+        long callNumber = reported.getNumber();
+        tasks.submitTask(() -> {
+            WireCall call = proposer.findCall(callNumber);
+            if (call != null && locks.findLock(call) == null) {
+                expireTimers(call, /* polling= */ false);
+            }
+        });
+    }
+
+    /**
+     * Returns whether a timer fired. A phone may have answered, typed or hung up before the deadline, so its timer waits until the
+     * trunk reports or times out.
+     *
+     * @param polling whether to request that report, and to schedule the next attempt
+     */
+    private boolean expireTimers(WireCall call, boolean polling) {
         LegLiveness liveness = proposer.getLiveness();
+        long nowMicros = proposer.getNowMicros();
         Transition transition = CallEngine.expireTimers(call, proposer, liveness::hasAllDigits);
-        boolean releaseUnconfirmed = transition.unconfirmedLegs().stream().anyMatch(liveness::mayHavePhone);
-        if (releaseUnconfirmed || !streamDueGathers(call, nowMicros).allMatch(liveness::hasAllDigits)) {
-            releaseWaits.requestReports(call);
-            updateDeadline(call.getNumber(), nowMicros + node.settings().resendMicros());
+        boolean releaseUnconfirmed = isUnconfirmed(transition);
+        if (polling && (releaseUnconfirmed || !streamDueGathers(call, nowMicros).allMatch(liveness::hasAllDigits))) {
+            releaseWaits.requestReports(call, List.of());
+            updateDeadline(
+                    call.getNumber(), node.getWallMicros() + node.settings().resendMicros());
         }
         if (releaseUnconfirmed) {
-            transition = CallEngine.expireGathers(call, proposer, liveness::hasAllDigits);
+            transition = CallEngine.expireLegTimers(
+                    call, proposer, liveness::hasAllDigits, leg -> EndTime.isRingDeadlineConfirmed(leg, proposer));
         }
-        if (proposer.proposeEvents(transition)) {
+        if (isUnconfirmed(transition)) {
+            transition = CallEngine.expireLegTimers(call, proposer, liveness::hasAllDigits, _ -> false);
+        }
+        boolean fired = proposer.proposeEvents(transition);
+        if (fired) {
             node.incrementCounter(Name.TIMER_EXPIRIES);
         }
+        return fired;
+    }
+
+    private boolean isUnconfirmed(Transition transition) {
+        return transition.unconfirmedLegs().stream().anyMatch(proposer.getLiveness()::mayHavePhone);
     }
 
     private static Stream<WireLeg> streamDueGathers(WireCall call, long nowMicros) {

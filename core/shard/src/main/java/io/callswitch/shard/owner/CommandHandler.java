@@ -17,6 +17,7 @@ final class CommandHandler {
     private final Outcomes outcomes;
     private final CallLocks locks;
     private final ReleaseWaits releaseWaits;
+    private final CallTimers timers;
     private final Quotas quotas;
     private final JoinCoordinator coordinator;
 
@@ -27,7 +28,9 @@ final class CommandHandler {
             CallLocks locks,
             Quotas quotas,
             JoinCoordinator coordinator,
-            ReleaseWaits releaseWaits) {
+            ReleaseWaits releaseWaits,
+            CallTimers timers) {
+        this.timers = timers;
         this.node = node;
         this.proposer = proposer;
         this.outcomes = outcomes;
@@ -64,7 +67,8 @@ final class CommandHandler {
         if (outcomes.handleKnownCommand(task, call)
                 || coordinator.waitIfRunning(task)
                 || locks.waitIfLocked(call, task)
-                || releaseWaits.waitBeforeCommand(call, task.getRequest().getCommand(), task)) {
+                || releaseWaits.waitBeforeCommand(call, call, task, task)
+                || timers.fireBeforeCommand(call, task)) {
             return;
         }
         Command command = task.getRequest().getCommand();
@@ -104,7 +108,7 @@ final class CommandHandler {
         WireCall other = proposer.resolveCall(otherId);
         if (other == null) {
             outcomes.proposeRejection(task, addressed, JoinParticipant.describeMissingSource(proposer, otherId));
-        } else if (!locks.waitIfLocked(other, task) && !releaseWaits.waitBeforeCommand(other, command, task)) {
+        } else if (!locks.waitIfLocked(other, task) && !releaseWaits.waitBeforeCommand(addressed, other, task, task)) {
             outcomes.proposeSuccess(
                     task,
                     addressed,

@@ -8,7 +8,6 @@ import io.callswitch.protocol.CallIds;
 import io.callswitch.protocol.ErrorCode;
 import io.callswitch.protocol.Problem;
 import io.callswitch.protocol.ProblemException;
-import io.callswitch.protocol.proto.Command;
 import io.callswitch.protocol.wire.WireMessage;
 import io.callswitch.shard.owner.JoinMessage.Abort;
 import io.callswitch.shard.owner.JoinMessage.Commit;
@@ -251,10 +250,9 @@ final class JoinCoordinator {
 
         /** If a signal that the join waits for is behind its own lock, the join times out, and its retry follows that signal. */
         private boolean waitBeforeRelease(WireCall addressed, Vote reply) {
-            Command command = task.getRequest().getCommand();
             return reply instanceof Prepared prepared
-                    && (releaseWaits.waitBeforeCommand(addressed, command, this)
-                            || releaseWaits.waitBeforeCommand(wrapSource(prepared), command, this));
+                    && (releaseWaits.waitBeforeCommand(addressed, addressed, task, this)
+                            || releaseWaits.waitBeforeCommand(addressed, wrapSource(prepared), task, this));
         }
 
         private static WireCall wrapSource(Prepared prepared) {

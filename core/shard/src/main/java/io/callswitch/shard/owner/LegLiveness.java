@@ -9,6 +9,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * When each leg of a shard was last known to be live. If its trunk had no unconfirmed hangup at some time, and the shard
@@ -20,6 +21,7 @@ final class LegLiveness {
 
     private final SwitchContext node;
     private final long generation;
+    private final SignalProgress signals;
     private final TrunkProgressTable table = new TrunkProgressTable();
     private final Map<String, TrunkProgress> unsavedByTrunk = new LinkedHashMap<>();
 
@@ -28,8 +30,9 @@ final class LegLiveness {
 
     private long saveAtMicros = Long.MIN_VALUE;
 
-    LegLiveness(SwitchContext node, TrunkProgressTable saved, long generation) {
+    LegLiveness(SwitchContext node, TrunkProgressTable saved, long generation, SignalProgress signals) {
         this.node = node;
+        this.signals = signals;
         this.generation = generation;
         saved.listRecords().forEach(table::putRecord);
         node.trunks().listProgress().forEach(this::recordProgress);
@@ -46,6 +49,11 @@ final class LegLiveness {
                 && previous.getConfirmedThroughMicros() <= node.getWallMicros()) {
             // An earlier time replaces a later one only after the cluster's clock has moved back.
             return;
+        } else if (previous.getStartedAtMicros() < progress.getStartedAtMicros()) {
+            // Each report gives an upper bound of the start.
+            progress = progress.toBuilder()
+                    .setStartedAtMicros(previous.getStartedAtMicros())
+                    .build();
         }
         table.putRecord(progress);
         unsavedByTrunk.put(progress.getTrunk(), progress);
@@ -56,14 +64,17 @@ final class LegLiveness {
         while (!legReports.isEmpty() && legReports.firstEntry().getValue().expiresAtMicros() <= nowMicros) {
             legReports.pollFirstEntry();
         }
-        report.getSignalAgeMicrosByLegMap()
-                .forEach((legId, ageMicros) -> legReports.putLast(
-                        new LegKey(trunk, legId),
-                        new LegReport(
-                                report.getRequest().getTimeMicros() - ageMicros,
-                                report.getRequest().getTimeMicros()
-                                        - Math.max(ageMicros, report.getDigitAgeMicrosByLegOrDefault(legId, 0)),
-                                nowMicros + LEG_REPORT_LIFETIME_MICROS)));
+        long requestMicros = report.getRequest().getTimeMicros();
+        for (String legId : report.getRequest().getLegIdsList()) {
+            long ageMicros = report.getSignalAgeMicrosByLegOrDefault(legId, 0);
+            legReports.putLast(
+                    new LegKey(trunk, legId),
+                    new LegReport(
+                            report.containsSignalAgeMicrosByLeg(legId),
+                            requestMicros - ageMicros,
+                            requestMicros - Math.max(ageMicros, report.getDigitAgeMicrosByLegOrDefault(legId, 0)),
+                            nowMicros + LEG_REPORT_LIFETIME_MICROS));
+        }
     }
 
     /** The manual trunk has no phone that could hold a signal back. */
@@ -72,20 +83,31 @@ final class LegLiveness {
         if (trunk.equals(Trunks.MANUAL)) {
             return Long.MAX_VALUE;
         }
-        LegReport report = legReports.isEmpty() ? null : legReports.get(new LegKey(trunk, leg.getLegId()));
+        LegReport report = findReport(leg);
         return Math.max(
                 table.getConfirmedThroughMicros(trunk, leg.getLastActivityMicros(), generation),
-                report == null ? 0 : report.confirmedThroughMicros());
+                Math.max(signals.getNextSignalMicros(leg), report == null ? 0 : report.confirmedThroughMicros()));
+    }
+
+    /** A trunk that has no phone for {@code leg} has lost it, unless the leg was never dialed. */
+    private @Nullable LegReport findReport(WireLeg leg) {
+        LegReport report = legReports.isEmpty() ? null : legReports.get(new LegKey(leg.getTrunk(), leg.getLegId()));
+        return report != null && (report.hasPhone() || (leg.isUnansweredTarget() && leg.getLastSignalSequence() == 0))
+                ? report
+                : null;
     }
 
     /**
      * Returns whether the owner has every digit before the gather deadline of {@code leg}. Only a report on the leg covers digits, so that a delayed digit never turns a bill into an estimate.
      */
     boolean hasAllDigits(WireLeg leg) {
-        if (leg.getTrunk().equals(Trunks.MANUAL) || !mayHavePhone(leg)) {
+        if (leg.hasTrunk(Trunks.MANUAL)) {
+            return !signals.mayLackSignals(leg, leg.getGatherDeadlineMicros());
+        }
+        if (!mayHavePhone(leg)) {
             return true;
         }
-        LegReport report = legReports.get(new LegKey(leg.getTrunk(), leg.getLegId()));
+        LegReport report = findReport(leg);
         return report != null && report.digitsConfirmedMicros() >= leg.getGatherDeadlineMicros();
     }
 
@@ -94,9 +116,10 @@ final class LegLiveness {
         return table.getConfirmedThroughMicros(leg.getTrunk(), leg.getLastActivityMicros(), generation - 1);
     }
 
-    /** Returns whether a directive of {@code leg} may have reached its trunk. */
+    /** Returns whether a directive of {@code leg} may have reached its trunk, or the leg needs none. */
     boolean mayHavePhone(WireLeg leg) {
         return leg.getLastSignalSequence() > 0
+                || leg.hasTrunk(Trunks.MANUAL)
                 || leg.getLastActivityMicros() <= node.trunks().getContactEndMicros(leg.getTrunk());
     }
 
@@ -114,5 +137,6 @@ final class LegLiveness {
 
     private record LegKey(String trunk, String legId) {}
 
-    private record LegReport(long confirmedThroughMicros, long digitsConfirmedMicros, long expiresAtMicros) {}
+    private record LegReport(
+            boolean hasPhone, long confirmedThroughMicros, long digitsConfirmedMicros, long expiresAtMicros) {}
 }

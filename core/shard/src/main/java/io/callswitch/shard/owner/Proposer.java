@@ -48,6 +48,7 @@ final class Proposer implements CallContext {
     private final long epoch;
     private final ProposalQueue proposals;
     private final InFlightBudget inFlightBudget = new InFlightBudget();
+    private final SignalProgress signalProgress;
     private final LegLiveness liveness;
     private final LongArrayList releasedLegKeys = new LongArrayList();
     private final List<TransactionId> finishedTransactions = new ArrayList<>();
@@ -68,8 +69,9 @@ final class Proposer implements CallContext {
         this.state = state;
         this.epoch = epoch;
         this.proposals = new ProposalQueue(state.getCalls());
+        this.signalProgress = new SignalProgress(node);
         this.liveness = new LegLiveness(
-                node, state.getTrunkProgress(), Generation.ofTerm(epoch).number());
+                node, state.getTrunkProgress(), Generation.ofTerm(epoch).number(), signalProgress);
         this.lastCallNumber = state.getCalls().getLastCallNumber();
         this.recovering = state.getGenerations().isRecovering(epoch);
         this.random = new SplittableRandom(node.scheduler().getRandom().nextLong());
@@ -94,6 +96,15 @@ final class Proposer implements CallContext {
     @Override
     public boolean canWriteFormat3() {
         return node.formats().canWriteFormat3();
+    }
+
+    @Override
+    public boolean mayLackSignals(WireLeg leg, long timeMicros) {
+        return signalProgress.mayLackSignals(leg, timeMicros);
+    }
+
+    SignalProgress getSignalProgress() {
+        return signalProgress;
     }
 
     LegLiveness getLiveness() {

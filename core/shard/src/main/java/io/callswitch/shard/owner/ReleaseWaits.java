@@ -8,13 +8,16 @@ import io.callswitch.protocol.Problem;
 import io.callswitch.protocol.Trunks;
 import io.callswitch.protocol.proto.Command;
 import io.callswitch.protocol.proto.ProgressRequest;
+import io.callswitch.protocol.proto.Signal;
 import io.callswitch.shard.owner.OwnerCounters.Name;
+import io.callswitch.shard.routing.ShardRequest;
 import io.callswitch.shard.trunk.TrunkEndpoint;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /**
  * Delays a task that would release a leg, or change its bill, while an earlier signal may still be in transit, as after an
@@ -37,24 +40,52 @@ final class ReleaseWaits {
         this.tasks = tasks;
     }
 
-    /** Returns false if {@code command} may run on {@code call}. Otherwise {@code task} is queued, in order, or refused. */
-    boolean waitBeforeCommand(WireCall call, Command command, Task task) {
-        Wait wait = waitsByCallId.isEmpty() ? null : waitsByCallId.get(call.getCallId());
-        if (wait != null && !wait.tasks.isEmpty()) {
-            queueTask(wait, task);
-            return true;
-        }
+    /** Returns whether an earlier signal or timeout would change the bill, stay, recording or gather that {@code command} reports. */
+    static boolean dependsOnEarlierSignals(Command command) {
         return switch (command.getType()) {
-            case ANSWER, HOLD, UNHOLD, HANGUP, BLIND_TRANSFER, ATTENDED_TRANSFER, LEAVE_CONFERENCE ->
-                waitForSignals(call, EndTime.listUnconfirmedLegs(call, proposer), task);
+            case ANSWER,
+                    HOLD,
+                    UNHOLD,
+                    HANGUP,
+                    BLIND_TRANSFER,
+                    ATTENDED_TRANSFER,
+                    LEAVE_CONFERENCE,
+                    ENQUEUE,
+                    DEQUEUE,
+                    STOP_RECORDING,
+                    STOP_GATHER -> true;
             default -> false;
         };
     }
 
+    /**
+     * Returns false if the command of {@code request} may run on {@code call}. Otherwise {@code task} is queued, in order, or refused.
+     *
+     * @param addressed the call whose later commands wait behind {@code task}, which is {@code call} or the first source of its join
+     */
+    boolean waitBeforeCommand(WireCall addressed, WireCall call, RequestTask request, Task task) {
+        Wait wait = waitsByCallId.isEmpty() ? null : waitsByCallId.get(addressed.getCallId());
+        if (wait != null && !wait.tasks.isEmpty()) {
+            queueTask(wait, task);
+            return true;
+        }
+        Command command = request.getRequest().getCommand();
+        if (!dependsOnEarlierSignals(command)) {
+            return false;
+        }
+        // The other commands discard no answer and no digit of a gather, so they need no round trip to a healthy trunk.
+        boolean exact = command.getType() == Command.Type.HANGUP || command.getType() == Command.Type.STOP_GATHER;
+        long timeMicros =
+                request.assignFirstRun(proposer.getNowMicros()) - (exact ? 0 : EndTime.MAX_UNCONFIRMED_MICROS);
+        return waitForSignals(
+                addressed, EndTime.listUnconfirmedLegs(call, timeMicros, proposer), request.getRequest(), task);
+    }
+
     /** Returns false if no signal of {@code unconfirmedLegs} can be expected. Otherwise {@code task} is queued or refused. */
-    boolean waitForSignals(WireCall call, List<WireLeg> unconfirmedLegs, Task task) {
+    boolean waitForSignals(WireCall call, List<WireLeg> unconfirmedLegs, ShardRequest request, Task task) {
+        // A returning trunk's signal can arrive through another node before this node has a message from that trunk.
         if (unconfirmedLegs.isEmpty()
-                || unconfirmedLegs.stream().noneMatch(leg -> node.trunks().isReachable(leg.getTrunk()))) {
+                || unconfirmedLegs.stream().noneMatch(leg -> isReachable(leg) || leg.hasTrunk(request.getTrunk()))) {
             return false;
         }
         Wait wait = waitsByCallId.computeIfAbsent(call.getCallId(), _ -> new Wait());
@@ -62,22 +93,39 @@ final class ReleaseWaits {
         if (wait.waitedMicros >= TrunkEndpoint.REACHABILITY_TIMEOUT_MICROS) {
             return false;
         }
+        wait.hasHangup |= request.hasSignal()
+                ? request.getSignal().getType() == Signal.Type.HANGUP
+                : request.getCommand().getType() == Command.Type.HANGUP;
         if (!wait.requestedInTick) {
             wait.requestedInTick = true;
-            requestReports(call);
+            requestReports(call, unconfirmedLegs);
         }
         queueTask(wait, task);
         return true;
     }
 
-    /** Asks about the legs of {@code call} alone, because a signal of any other call can hold a trunk's progress back. */
-    void requestReports(WireCall call) {
+    /** Returns whether a hangup waits for the signals of {@code call}, or did within {@link #IDLE_TIMEOUT_MICROS}. */
+    boolean hasWaitingHangup(WireCall call) {
+        Wait wait = waitsByCallId.get(call.getCallId());
+        return wait != null && wait.hasHangup;
+    }
+
+    private boolean isReachable(WireLeg leg) {
+        return leg.hasTrunk(Trunks.MANUAL) || node.trunks().isReachable(leg.getTrunk());
+    }
+
+    /**
+     * Asks about the legs of {@code call} and {@code furtherLegs} alone, because a signal of any other call can hold a trunk's
+     * progress back.
+     */
+    void requestReports(WireCall call, List<WireLeg> furtherLegs) {
+        Map<String, String> trunksByLegId = new LinkedHashMap<>();
+        Stream.concat(call.getLegs().stream(), furtherLegs.stream())
+                .forEach(leg -> trunksByLegId.put(leg.getLegId(), leg.getTrunk()));
         Map<String, ProgressRequest.Builder> requestsByTrunk = new LinkedHashMap<>();
-        for (WireLeg leg : call.getLegs()) {
-            requestsByTrunk
-                    .computeIfAbsent(leg.getTrunk(), _ -> ProgressRequest.newBuilder())
-                    .addLegIds(leg.getLegId());
-        }
+        trunksByLegId.forEach((legId, trunk) -> requestsByTrunk
+                .computeIfAbsent(trunk, _ -> ProgressRequest.newBuilder())
+                .addLegIds(legId));
         requestsByTrunk.remove(Trunks.MANUAL);
         String callId = call.getCallId();
         int shard = proposer.getAppliedState().getShard();
@@ -139,5 +187,6 @@ final class ReleaseWaits {
         long waitedMicros;
         long idleMicros;
         boolean requestedInTick;
+        boolean hasHangup;
     }
 }

@@ -14,6 +14,7 @@ final class RequestTask implements Task, Attempt {
     private final ShardRequest request;
     private final Consumer<RequestTask> handler;
     private long joinStartedAtMicros;
+    private long firstRunMicros;
 
     RequestTask(Lanes lanes, Attempt attempt, Consumer<RequestTask> handler) {
         this.lanes = lanes;
@@ -43,6 +44,14 @@ final class RequestTask implements Task, Attempt {
             joinStartedAtMicros = nowMicros;
         }
         return joinStartedAtMicros;
+    }
+
+    /** Returns the {@code nowMicros} of the first call, so that a command waits only for the signals that preceded it. */
+    long assignFirstRun(long nowMicros) {
+        if (firstRunMicros == 0) {
+            firstRunMicros = nowMicros;
+        }
+        return Math.min(firstRunMicros, nowMicros);
     }
 
     @Override

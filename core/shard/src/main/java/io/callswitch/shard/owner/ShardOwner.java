@@ -73,9 +73,9 @@ public final class ShardOwner {
         outcomes = new Outcomes(node, proposer, tasks, quotas);
         coordinator = new JoinCoordinator(node, proposer, tasks, locks, outcomes, releaseWaits);
         participant = new JoinParticipant(node, proposer, tasks, locks, quotas);
-        commands = new CommandHandler(node, proposer, outcomes, locks, quotas, coordinator, releaseWaits);
-        signals = new SignalHandler(node, proposer, tasks, locks, quotas, releaseWaits);
         timers = new CallTimers(node, proposer, tasks, locks, releaseWaits);
+        commands = new CommandHandler(node, proposer, outcomes, locks, quotas, coordinator, releaseWaits, timers);
+        signals = new SignalHandler(node, proposer, tasks, locks, quotas, releaseWaits);
         trunkLegs = new TrunkLegs(node, proposer, tasks, locks);
         legProbes = new LegProbes(node, proposer);
         proposer.getInFlightBudget()
@@ -126,7 +126,8 @@ public final class ShardOwner {
 
     public void handleTrunkProgress(TrunkProgress progress, ProgressReport report) {
         proposer.getLiveness().recordProgress(progress);
-        if (report.getSignalAgeMicrosByLegCount() > 0) {
+        proposer.getSignalProgress().recordReport(progress.getTrunk(), report);
+        if (report.getRequest().getLegIdsCount() > 0) {
             proposer.getLiveness().recordLegReports(progress.getTrunk(), report);
             releaseWaits.resumeCall(report.getRequest().getCallId());
         }
@@ -178,6 +179,7 @@ public final class ShardOwner {
     /** Runs once a tick. */
     public void checkTimeouts(long nowMicros) {
         tasks.requestRun();
+        proposer.getSignalProgress().checkTimeouts(nowMicros, proposer.canProposeRepair());
         locks.checkTimeouts(nowMicros);
         quotas.checkTimeouts(nowMicros);
         releaseWaits.checkTimeouts();

@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -142,11 +143,13 @@ final class SignalHandler {
                 return callId;
             }
             case SignalResult.Applied(Transition transition) -> {
-                if (!releaseWaits.waitForSignals(call, transition.unconfirmedLegs(), task)) {
-                    proposeSignal(task, transition);
+                if (releaseWaits.waitForSignals(call, transition.unconfirmedLegs(), task.getRequest(), task)) {
+                    recordNextSignal(call, signal);
+                } else {
+                    proposeSignal(task, call, transition);
                 }
             }
-            case SignalResult.Skipped(Transition transition) -> proposeSignal(task, transition);
+            case SignalResult.Skipped(Transition transition) -> proposeSignal(task, call, transition);
             case SignalResult.Duplicate() -> {
                 node.incrementCounter(Name.REPEATED_SIGNALS);
                 confirmSignal(task);
@@ -167,17 +170,29 @@ final class SignalHandler {
         return null;
     }
 
-    private void proposeSignal(RequestTask task, Transition transition) {
+    private void proposeSignal(RequestTask task, WireCall call, Transition transition) {
         Signal signal = task.getRequest().getSignal();
-        // A hangup passes the quota, and so do the signals that must precede it.
+        // A hangup passes the quota, and so do the signals that must precede it or a timeout.
         Problem refusal = isHangup(task) ? null : quotas.checkBacklog();
-        if (refusal != null && !hasHeldHangup(signal.getLegId())) {
+        if (refusal != null && !precedesRelease(call, signal)) {
+            recordNextSignal(call, signal);
             holdSignal(task, refusal);
             return;
         }
         proposer.proposeTransition(transition);
         confirmSignal(task);
         resumeSignals(signal.getLegId(), signal.getSignalSequence() + 1);
+    }
+
+    private boolean precedesRelease(WireCall call, Signal signal) {
+        return hasHeldHangup(signal.getLegId())
+                || releaseWaits.hasWaitingHangup(call)
+                || call.getNextDeadlineMicros() <= proposer.getNowMicros();
+    }
+
+    private void recordNextSignal(WireCall call, Signal signal) {
+        WireLeg leg = Objects.requireNonNull(call.findLeg(signal.getLegId()));
+        proposer.getSignalProgress().recordNextSignal(leg, CallEngine.resolveSignalMicros(leg, signal, proposer));
     }
 
     private void confirmSignal(RequestTask task) {

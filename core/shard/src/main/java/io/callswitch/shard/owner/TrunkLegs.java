@@ -13,10 +13,12 @@ import io.callswitch.shard.state.ShardState;
 import io.callswitch.shard.trunk.DirectiveBatches;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SequencedSet;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -43,6 +45,9 @@ public final class TrunkLegs implements DirectiveBatches.Sender {
 
     /** The calls whose older directives this owner has not repeated yet. */
     private final LongArrayList inheritedCallNumbers = new LongArrayList();
+
+    /** The acknowledgments of this tick that report a leg as unknown. A call's lost legs end together, so none counts as a peer. */
+    private final Map<Long, Map<String, DirectiveAck>> unknownLegsByCall = new LinkedHashMap<>();
 
     private int inheritedCallsPerTick;
     private boolean joinsLost;
@@ -95,11 +100,11 @@ public final class TrunkLegs implements DirectiveBatches.Sender {
                     Name.CALLS_LOST);
             return;
         } else if (ack.getLegUnknown()) {
-            // The directive stays unacknowledged, so its resend repeats this if the leg cannot be ended now.
-            endLegs(
-                    sent.directive().callNumber(),
-                    leg -> leg.hasId(ack.getLegId()),
-                    ack.getLegFinished() ? liveness::getLastLiveBeforeRecoveryMicros : liveness::getLastLiveMicros);
+            // The directive stays unacknowledged, so its resend repeats this if the leg cannot be ended at the next
+            // tick.
+            unknownLegsByCall
+                    .computeIfAbsent(sent.directive().callNumber(), _ -> new HashMap<>())
+                    .put(ack.getLegId(), ack);
             return;
         }
         directivesByLeg.remove(ack.getLegId());
@@ -190,6 +195,8 @@ public final class TrunkLegs implements DirectiveBatches.Sender {
 
     /** Runs once a tick. */
     void resendDirectives(long nowMicros) {
+        unknownLegsByCall.forEach(this::endUnknownLegs);
+        unknownLegsByCall.clear();
         queuedLegIdsByTrunk.forEach(this::sendQueuedDirectives);
         queuedLegIdsByTrunk.values().removeIf(SequencedSet::isEmpty);
         for (int count = 0; count < inheritedCallsPerTick && !inheritedCallNumbers.isEmpty(); count++) {
@@ -239,7 +246,7 @@ public final class TrunkLegs implements DirectiveBatches.Sender {
                     .computeIfAbsent(trunk, _ -> new LinkedHashSet<>())
                     .add(directive.legId());
             scheduleResend(directive);
-        } else {
+        } else if (!isExpiredDial(directive)) {
             LegDirective complete = directive.encoded().isEmpty() ? encodeCurrentDirective(directive) : directive;
             if (complete != null) {
                 node.trunks().sendDirective(trunk, complete.encoded());
@@ -267,6 +274,20 @@ public final class TrunkLegs implements DirectiveBatches.Sender {
         var current = new ArrayList<LegDirective>(1);
         Directives.collectOne(state.getCalls().getCall(directive.callNumber()).wrapState(), directive.legId(), current);
         return current.isEmpty() ? null : current.getFirst();
+    }
+
+    private void endUnknownLegs(long callNumber, Map<String, DirectiveAck> acksByLegId) {
+        endLegs(
+                callNumber,
+                leg -> acksByLegId.containsKey(leg.getLegId()),
+                leg -> Objects.requireNonNull(acksByLegId.get(leg.getLegId())).getLegFinished()
+                        ? liveness.getLastLiveBeforeRecoveryMicros(leg)
+                        : liveness.getLastLiveMicros(leg));
+    }
+
+    private boolean isExpiredDial(LegDirective directive) {
+        WireCall call = directive.release() ? null : proposer.findCall(directive.callNumber());
+        return call != null && Directives.isExpiredDial(call, directive.legId(), node.getWallMicros());
     }
 
     private void endLegs(long callNumber, Predicate<WireLeg> isLost, ToLongFunction<WireLeg> getLastLiveMicros) {

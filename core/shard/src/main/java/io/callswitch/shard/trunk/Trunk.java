@@ -101,13 +101,19 @@ final class Trunk {
                 .build();
     }
 
-    /** Sets and returns {@link #progress}. */
-    TrunkProgress recordProgress(ProgressReport report) {
+    /** Sets and returns {@link #progress}. {@code timeMicros} is the cluster's time at the monotonic time {@code nowMicros}. */
+    TrunkProgress recordProgress(ProgressReport report, long timeMicros, long nowMicros) {
         long requestedAtMicros = report.getRequest().getTimeMicros();
+        // Counted from the receipt, a delay cannot move the start back to the legs of an earlier process.
+        long startedAtMicros = timeMicros - report.getUptimeMicros();
+        if (report.getInstanceId() == instanceId) {
+            // The process also has the legs that were created while the trunk had none.
+            startedAtMicros = Math.min(startedAtMicros, timeMicros - (nowMicros - previousContactEndMicros));
+        }
         progress = TrunkProgress.newBuilder()
                 .setTrunk(name)
                 .setInstanceId(report.getInstanceId())
-                .setStartedAtMicros(requestedAtMicros - report.getUptimeMicros())
+                .setStartedAtMicros(startedAtMicros)
                 .setConfirmedThroughMicros(requestedAtMicros - report.getSignalAgeMicros())
                 .build();
         return progress;

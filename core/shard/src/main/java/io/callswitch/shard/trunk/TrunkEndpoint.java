@@ -340,7 +340,9 @@ public final class TrunkEndpoint {
             return;
         }
         trunk.roundTripMicros = replication.getClusterTimeMicros() - request.getTimeMicros();
-        owners.handleProgress(trunk.recordProgress(report), report);
+        owners.handleProgress(
+                trunk.recordProgress(report, replication.getClusterTimeMicros(), scheduler.getMonotonicMicros()),
+                report);
     }
 
     private void reconcileIfRestarted(Trunk trunk, TrunkHeartbeat heartbeat) {

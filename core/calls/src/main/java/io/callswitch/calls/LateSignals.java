@@ -1,0 +1,64 @@
+package io.callswitch.calls;
+
+import io.callswitch.protocol.proto.QueueStay;
+import io.callswitch.protocol.proto.Signal;
+
+/**
+ * An answer, hold or unhold that a later command has overtaken. It has no event and leaves the leg's state to that command, but
+ * counts from its own time in the bill. It changes only fields that no read shows, because gateways never learn of it.
+ */
+final class LateSignals {
+    private LateSignals() {}
+
+    /** Returns whether {@code signal}, which occurred at {@code timeMicros}, precedes the last change of the state of {@code leg}. */
+    static boolean isOvertaken(WireLeg leg, Signal signal, long timeMicros, long nowMicros) {
+        // A shorter delay is a race with the command, or the error of a clock.
+        if (!leg.isAnswered() || timeMicros >= nowMicros - SignalTime.MAX_CLOCK_SKEW_MICROS) {
+            return false;
+        }
+        long changeMicros = switch (signal.getType()) {
+            case ANSWER -> leg.getAnsweredAtMicros();
+            case HOLD, UNHOLD -> Math.max(leg.getAnsweredAtMicros(), Holds.getLastChangeMicros(leg));
+            default -> 0;
+        };
+        return timeMicros < changeMicros && changeMicros <= nowMicros;
+    }
+
+    /** Consumes the number of a signal for which {@link #isOvertaken} holds. */
+    static void applySignal(CallEditor editor, WireLeg leg, Signal signal, long timeMicros) {
+        boolean answer = signal.getType() == Signal.Type.ANSWER;
+        boolean canWriteFormat3 = editor.canWriteFormat3();
+        editor.skipSignal(leg, signal.getSignalSequence(), changes -> {
+            if (answer && canWriteFormat3) {
+                changes.setSignaledAnswerMicros(timeMicros);
+            } else if (answer || timeMicros < leg.getAnsweredAtMicros()) {
+                return;
+            } else if (!Holds.precedesRetainedHolds(leg, timeMicros)) {
+                Holds.insertChange(leg, signal.getType() == Signal.Type.HOLD, timeMicros, changes);
+            } else if (canWriteFormat3) {
+                changes.markHoldsIncomplete();
+            }
+        });
+        if (answer && canWriteFormat3) {
+            shortenWait(editor, leg.getLegId(), timeMicros);
+        }
+    }
+
+    /** Lets the answer of {@code legId} at {@code timeMicros} end a wait that a later answer has ended already. */
+    static void shortenWait(CallEditor editor, String legId, long timeMicros) {
+        WireCall call = editor.getCall();
+        if (!call.hasQueueStay() || !Calls.requireLeg(call, legId).isParty()) {
+            return;
+        }
+        QueueStay stay = call.getQueueStay();
+        // Before call.getConnectedThroughMicros(), the leg may have been in another call.
+        boolean inThisCall = Calls.hasCreatedLeg(call, legId) || timeMicros >= call.getConnectedThroughMicros();
+        if (inThisCall
+                && !legId.equals(QueueStays.getLegId(call))
+                && stay.getEnqueuedAtMicros() <= timeMicros
+                && timeMicros < QueueStays.getAnsweredAtMicros(stay)) {
+            editor.replaceQueueStay(
+                    stay.toBuilder().setSignaledAnswerMicros(timeMicros).build());
+        }
+    }
+}

@@ -1,0 +1,213 @@
+package io.callswitch.calls;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.databind.JsonNode;
+
+/** Signals that arrive after later actions, because the owner could not wait for their trunk. */
+class LateSignalTest extends CallFixture {
+    LateSignalTest() {
+        node.expectsLateSignals = true;
+    }
+
+    @Test
+    void releasesLastPartyAtLaterDeparture() {
+        String first = createCaller();
+        String second = answerLeg(dialAgent(first, "a"));
+        String third = answerLeg(dialAgent(first, "b"));
+        sendCommand(first, "'start_recording'");
+        node.advanceTime(20_000);
+        sendSignal(second, "'hangup'");
+        node.advanceTime(3_000);
+        sendSignalAt(first, "'hangup'", -15_000);
+
+        assertThat(List.of(getMillis(first, "talk_ms"), getMillis(third, "talk_ms")))
+                .containsExactly(8_000L, 20_000L);
+        assertThat(node.findValues("recording.stopped", "/data/duration_ms")).containsExactly("20000");
+    }
+
+    @Test
+    void ignoresLaterDepartureOfMonitorAndOfUnansweredTarget() {
+        String caller = createCaller();
+        String agent = answerLeg(dialAgent(caller, "a"));
+        String target = dialAgent(caller, "b");
+        String monitor = answerLeg(createAgent("supervisor"));
+        joinCalls(caller, "'conference','role':'monitor'", monitor);
+        node.advanceTime(20_000);
+        sendSignal(monitor, "'hangup'");
+        sendSignal(target, "'hangup'");
+        sendSignalAt(caller, "'hangup'", -12_000);
+
+        assertThat(getMillis(agent, "talk_ms")).isEqualTo(8_000);
+    }
+
+    @Test
+    void releasesTransferredCustomerAtFailureOfLastTarget() {
+        String caller = createCaller();
+        String first = sendLegCommand(caller, "'blind_transfer','to':'1'")
+                .get("leg_id")
+                .asString();
+        String second = dialLeg(caller, "'to':'2'");
+        node.advanceTime(20_000);
+        sendSignal(second, "'hangup'");
+        sendSignalAt(first, "'hangup'", -12_000);
+
+        assertThat(getMillis(caller, "talk_ms")).isEqualTo(20_000);
+    }
+
+    @Test
+    void firesEarlierRingTimeoutOfOtherLegBeforeHangup() {
+        String caller = createCaller();
+        sendLegCommand(caller, "'blind_transfer','to':'1','ring_timeout_ms':7000");
+        node.advanceClock(26_000);
+        sendSignalAt(caller, "'hangup'", -6_000);
+
+        assertThat(node.findValues("leg.hangup", "/data/reason")).containsExactly("ring_timeout", "peer_hangup");
+        assertThat(node.findValues("leg.hangup", "/data/duration_ms")).containsExactly("7000", "7000");
+    }
+
+    @Test
+    void appliesHangupAfterRingTimeoutThatKeepsItsLeg() {
+        String caller = createCaller();
+        dialLeg(caller, "'to':'1','ring_timeout_ms':7000");
+        dialLeg(caller, "'to':'2','ring_timeout_ms':22000");
+        node.advanceClock(26_000);
+        sendSignalAt(caller, "'hangup'", -6_000);
+
+        assertThat(node.findValues("leg.hangup", "/data/duration_ms")).containsExactly("7000", "20000", "20000");
+    }
+
+    @Test
+    void rejectsJoinOfCallPastItsMaxDuration() {
+        String caller = createCaller();
+        String limited = createLeg("'originate','to':'1','max_duration_ms':3000");
+        node.advanceClock(20_000);
+
+        assertThatThrownBy(() -> joinCalls(caller, "'conference'", limited)).hasMessageContaining("max_duration_ms");
+        assertThatThrownBy(() -> joinCalls(limited, "'bridge'", caller)).hasMessageContaining("max_duration_ms");
+    }
+
+    @Test
+    void releasesJoinedLegNoEarlierThanJoin() {
+        String caller = createCaller();
+        String agent = answerLeg(createAgent("a"));
+        node.advanceTime(20_000);
+        joinCalls(caller, "'bridge'", agent);
+        node.advanceTime(1_000);
+        sendSignalAt(caller, "'hangup'", -18_000);
+
+        assertThat(List.of(getMillis(caller, "talk_ms"), getMillis(agent, "talk_ms")))
+                .containsExactly(3_000L, 20_000L);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"dial", "keep_alone", "bridge"})
+    void abandonsStayThatIsAnsweredAfterHangup(String connection) {
+        String caller = createCaller();
+        sendCommand(caller, "'enqueue','queue':'sales'");
+        node.advanceTime(10_000);
+        if (connection.equals("bridge")) {
+            joinCalls(caller, "'bridge'", answerLeg(createAgent("a")));
+        } else {
+            answerLeg(dialLeg(caller, "'to':'1','keep_alone':" + connection.equals("keep_alone")));
+        }
+        sendSignalAt(caller, "'hangup'", -8_000);
+
+        assertThat(node.findValues("call.dequeued", "/data/abandoned")).containsExactly("true");
+        assertThat(node.findValues("call.dequeued", "/data/wait_ms")).containsExactly("2000");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void countsAnswerThatPrecedesAnotherAnswer(boolean answeredByCommand) {
+        String caller = createCaller();
+        sendCommand(caller, "'enqueue','queue':'sales'");
+        String agent = dialAgent(caller, "a");
+        node.advanceTime(14_000);
+        if (answeredByCommand) {
+            sendLegCommand(agent, "'answer'");
+        } else {
+            answerLeg(dialAgent(caller, "b"));
+        }
+        node.advanceTime(2_000);
+        sendSignalAt(agent, "'answer'", -15_000);
+        node.advanceTime(14_000);
+        sendCommand(caller, "'hangup'");
+
+        assertThat(getMillis(agent, "talk_ms")).isEqualTo(29_000);
+        assertThat(node.findValues("call.dequeued", "/data/wait_ms")).containsExactly("1000");
+    }
+
+    /** Each step has one hold or unhold of the phone or the application, and the last of those decides the state. */
+    @Test
+    void billsHoldsByTheirTimesForRandomDelays() {
+        var random = new Random(1);
+        for (int run = 0; run < 500; run++) {
+            String leg = createCaller();
+            List<Runnable> delayedSignals = new ArrayList<>();
+            boolean held = false;
+            long expectedHoldMillis = 0;
+            for (int step = 0; step < 10; step++) {
+                node.advanceTime(2_000);
+                if (random.nextInt(4) == 0) {
+                    delayedSignals.forEach(Runnable::run);
+                    delayedSignals.clear();
+                }
+                expectedHoldMillis += held ? 2_000 : 0;
+                if (random.nextBoolean()) {
+                    held = random.nextBoolean();
+                    String type = held ? "'hold'" : "'unhold'";
+                    long occurredMicros = node.getNowMicros();
+                    delayedSignals.add(() -> sendSignalAt(leg, type, (occurredMicros - node.getNowMicros()) / 1000));
+                } else {
+                    held = !isHeld(leg);
+                    sendLegCommand(leg, held ? "'hold'" : "'unhold'");
+                }
+            }
+            node.advanceTime(2_000);
+            delayedSignals.forEach(Runnable::run);
+
+            assertThat(isHeld(leg)).as("state in run %d", run).isEqualTo(held);
+            sendSignal(leg, "'hangup'");
+            assertThat(getMillis(leg, "hold_ms"))
+                    .as("hold_ms in run %d", run)
+                    .isEqualTo(expectedHoldMillis + (held ? 2_000 : 0));
+            node.events.clear();
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"'hangup'", "'hold'"})
+    void estimatesBillIfSignalPrecedesRetainedHolds(String type) {
+        String leg = createCaller();
+        node.advanceTime(60_000);
+        for (int index = 0; index < 20; index++) {
+            sendLegCommand(leg, "'hold'");
+            node.advanceTime(1_000);
+            sendLegCommand(leg, "'unhold'");
+        }
+        sendSignalAt(leg, type, -30_000);
+        listLiveLegs().forEach(legId -> sendSignal(legId, "'hangup'"));
+
+        assertThat(node.findValues("leg.hangup", "/data/estimated")).containsExactly("true");
+    }
+
+    private boolean isHeld(String legId) {
+        return readCall(legId).at("/legs/0/state").asString().equals("held");
+    }
+
+    private long getMillis(String legId, String field) {
+        JsonNode hangup = node.findEvents("leg.hangup").stream()
+                .filter(event -> event.get("leg_id").asString().equals(legId))
+                .findFirst()
+                .orElseThrow();
+        return hangup.get("data").get(field).asLong();
+    }
+}

@@ -1,0 +1,123 @@
+package io.callswitch.shard.owner;
+
+import io.callswitch.calls.EndTime;
+import io.callswitch.calls.WireLeg;
+import io.callswitch.protocol.Trunks;
+import io.callswitch.protocol.proto.ProgressReport;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.SequencedMap;
+import org.jspecify.annotations.Nullable;
+
+/** Whether a leg may have a signal of any type that occurred before a given time, and that the owner has not applied. */
+final class SignalProgress {
+    private static final long RECORD_LIFETIME_MICROS = 2_000_000;
+
+    /** How long after an outage the clients of the manual trunk have to retry their signals. */
+    private static final long RETRY_PERIOD_MICROS = 3_000_000;
+
+    /** Exceeds the duration of a handoff, during which no request fails. */
+    private static final long MIN_OUTAGE_MICROS = 300_000;
+
+    private final SwitchContext node;
+    private final Map<String, Long> confirmedThroughMicrosByTrunk = new HashMap<>();
+
+    /** Both are in the order of their expiry. */
+    private final SequencedMap<String, LegRecord> reportsByLeg = new LinkedHashMap<>();
+
+    private final SequencedMap<String, LegRecord> nextSignalsByLeg = new LinkedHashMap<>();
+
+    private long lastTickMicros;
+
+    /** The monotonic time since which the owner has served without an interruption. */
+    private long servingSinceMicros;
+
+    SignalProgress(SwitchContext node) {
+        this.node = node;
+        lastTickMicros = node.getMonotonicMicros();
+        servingSinceMicros = lastTickMicros;
+    }
+
+    /** Runs once a tick. */
+    void checkTimeouts(long nowMicros, boolean serving) {
+        if (!serving || wasPaused(nowMicros)) {
+            servingSinceMicros = nowMicros;
+        }
+        lastTickMicros = nowMicros;
+        removeExpiredRecords(reportsByLeg, nowMicros);
+        removeExpiredRecords(nextSignalsByLeg, nowMicros);
+    }
+
+    /** A trunk of release 0.2.0 reports no {@code any_signal} age, so the other ages are lower bounds. */
+    void recordReport(String trunk, ProgressReport report) {
+        long requestMicros = report.getRequest().getTimeMicros();
+        confirmedThroughMicrosByTrunk.put(
+                trunk, requestMicros - Math.max(report.getSignalAgeMicros(), report.getAnySignalAgeMicros()));
+        for (String legId : report.getRequest().getLegIdsList()) {
+            long ageMicros = Math.max(
+                    report.getAnySignalAgeMicrosByLegOrDefault(legId, 0),
+                    Math.max(
+                            report.getSignalAgeMicrosByLegOrDefault(legId, 0),
+                            report.getDigitAgeMicrosByLegOrDefault(legId, 0)));
+            reportsByLeg.putLast(legId, createRecord(0, requestMicros - ageMicros));
+        }
+    }
+
+    /** Records that the next signal of {@code leg} occurred at {@code timeMicros}, and has arrived but waits or was refused. */
+    void recordNextSignal(WireLeg leg, long timeMicros) {
+        nextSignalsByLeg.putLast(leg.getLegId(), createRecord(leg.getLastSignalSequence() + 1, timeMicros));
+    }
+
+    /** Returns the time of the next signal of {@code leg}, or 0 if that has not arrived. */
+    long getNextSignalMicros(WireLeg leg) {
+        LegRecord next = findRecord(nextSignalsByLeg, leg);
+        return next != null && next.signalSequence() == leg.getLastSignalSequence() + 1 ? next.timeMicros() : 0;
+    }
+
+    /**
+     * The periodic reports cannot cover the last {@link EndTime#MAX_UNCONFIRMED_MICROS}. That interval needs a report on the
+     * leg only if a signal in it could change more than a duration: an answer, or a digit of a gather.
+     */
+    boolean mayLackSignals(WireLeg leg, long timeMicros) {
+        // Unlike two reports, two signals' own times cannot both be the later one, so two hangups never wait for each
+        // other.
+        long nextSignalMicros = getNextSignalMicros(leg);
+        if (nextSignalMicros != 0) {
+            return nextSignalMicros < timeMicros;
+        }
+        long ageMicros = node.actionClock().getWallMicros() - timeMicros;
+        if (leg.hasTrunk(Trunks.MANUAL)) {
+            long nowMicros = node.actionClock().getMonotonicMicros();
+            long servingMicros = wasPaused(nowMicros) ? 0 : nowMicros - servingSinceMicros;
+            return servingMicros < RETRY_PERIOD_MICROS && ageMicros > servingMicros + MIN_OUTAGE_MICROS;
+        }
+        long toleranceMicros =
+                leg.isAnswered() && !leg.hasGather() ? Math.max(0, EndTime.MAX_UNCONFIRMED_MICROS - ageMicros) : 0;
+        LegRecord report = findRecord(reportsByLeg, leg);
+        long confirmedThroughMicros = Math.max(
+                Math.max(leg.getLastActivityMicros(), report == null ? 0 : report.timeMicros()),
+                confirmedThroughMicrosByTrunk.getOrDefault(leg.getTrunk(), 0L));
+        return confirmedThroughMicros < timeMicros - toleranceMicros;
+    }
+
+    private boolean wasPaused(long nowMicros) {
+        return nowMicros - lastTickMicros > node.settings().tickMicros() + MIN_OUTAGE_MICROS;
+    }
+
+    private LegRecord createRecord(long signalSequence, long timeMicros) {
+        return new LegRecord(signalSequence, timeMicros, lastTickMicros + RECORD_LIFETIME_MICROS);
+    }
+
+    private static @Nullable LegRecord findRecord(Map<String, LegRecord> records, WireLeg leg) {
+        return records.isEmpty() ? null : records.get(leg.getLegId());
+    }
+
+    private static void removeExpiredRecords(SequencedMap<String, LegRecord> records, long nowMicros) {
+        while (!records.isEmpty() && records.firstEntry().getValue().expiresAtMicros() <= nowMicros) {
+            records.pollFirstEntry();
+        }
+    }
+
+    private record LegRecord(long signalSequence, long timeMicros, long expiresAtMicros) {}
+}

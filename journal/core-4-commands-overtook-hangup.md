@@ -1,0 +1,8 @@
+# Queue and recording commands overtook a delayed hangup
+
+- **Found by** an independent test under faults (a model).
+- **Symptom:** `dequeue`, `enqueue` and `stop_recording` closed a stay or recording long after the caller had hung up.
+- **Cause:** only commands that change a bill waited for earlier signals.
+- **Fix:** these commands and `stop_gather` wait too.
+- **Cost:** they take up to 3.5 s when a trunk has just become silent.
+- **Test:** `BillingScenariosTest.appliesDelayedHangupBeforeCommandThatClosesStayOrRecording`.
