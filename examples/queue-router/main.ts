@@ -1,9 +1,12 @@
-import { setTimeout } from "node:timers/promises";
-import { CallswitchError } from "@callswitch/sdk";
 import { createClient } from "../support/client.js";
-import { QueueRouter, ROUTING_EVENT_TYPES } from "./queue-router.js";
+import { handleRequestError } from "../support/errors.js";
+import { ROUTING_EVENT_TYPES } from "./live-calls.js";
+import { QueueRouter } from "./queue-router.js";
 
 const ROUTING_INTERVAL_MS = 50;
+const HISTORY_OPTIONS = { timeoutMs: 10_000 };
+/** An agent's calls can overlap, so the newest one need not be the last that ended. */
+const RECENT_CALL_COUNT = 5;
 
 const [queue, ...agentArguments] = process.argv.slice(2);
 if (!queue || agentArguments.length === 0 || !agentArguments.every((argument) => /^[^=]+=[^=]+$/.test(argument))) {
@@ -14,18 +17,32 @@ const numbersByAgentId = new Map(agentArguments.map((argument) => argument.split
 const client = createClient();
 // Unfiltered, because an agent can be busy with a call of another queue.
 const snapshot = await client.getSnapshot();
-const router = new QueueRouter(client, queue, numbersByAgentId, snapshot.calls);
-client.consumeEvents((event) => router.handleEvent(event), {
+const lastBusyMsByAgentId = new Map<string, number>();
+await Promise.all([...numbersByAgentId.keys()].map((agentId) => loadLastBusyTime(agentId).catch(handleRequestError)));
+const router = new QueueRouter(client, queue, numbersByAgentId, lastBusyMsByAgentId, snapshot.calls);
+let isConnected = false;
+const consumer = client.consumeEvents((event) => router.handleEvent(event), {
   afterOffset: snapshot.offset,
   filter: { types: ROUTING_EVENT_TYPES },
+  onConnected: () => (isConnected = true),
+  onRetry: (error) => {
+    isConnected = false;
+    console.warn(error.message);
+  },
 });
 console.log(`Routing ${queue} to ${numbersByAgentId.size} agents`);
 
-for (;;) {
-  await router.routeCalls().catch((error: unknown) => {
-    // A 409 means that the call changed after it was read. The next iteration reads it again.
-    if (!(error instanceof CallswitchError && (error.retryable || error.status === 409))) throw error;
-    console.warn(error.message);
-  });
-  await setTimeout(ROUTING_INTERVAL_MS);
+// Without events, the router cannot know which agents are busy.
+setInterval(() => isConnected && router.routeCalls(), ROUTING_INTERVAL_MS);
+// A permanent failure of the stream ends the process, and a supervisor restarts it.
+await consumer.done;
+
+async function loadLastBusyTime(agent_id: string): Promise<void> {
+  const endTimesMs = [0];
+  let callCount = 0;
+  for await (const { legs } of client.findCalls({ agent_id, limit: RECENT_CALL_COUNT }, HISTORY_OPTIONS)) {
+    for (const leg of legs) if (leg.agent_id === agent_id && leg.ended_at) endTimesMs.push(Date.parse(leg.ended_at));
+    if (++callCount === RECENT_CALL_COUNT) break;
+  }
+  lastBusyMsByAgentId.set(agent_id, Math.min(Date.now(), Math.max(...endTimesMs)));
 }

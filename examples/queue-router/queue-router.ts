@@ -1,110 +1,121 @@
-import type { Call, CallEvent, CallswitchClient } from "@callswitch/sdk";
-
-export const ROUTING_EVENT_TYPES: CallEvent["type"][] = [
-  "call.created",
-  "call.joined",
-  "call.split",
-  "call.enqueued",
-  "call.dequeued",
-  "leg.created",
-  "leg.answered",
-  "leg.hangup",
-];
+import { setTimeout } from "node:timers/promises";
+import { type Call, type CallEvent, type CallswitchClient, type Command, generateRequestId } from "@callswitch/sdk";
+import { handleRequestError, isRetryableError } from "../support/errors.js";
+import { findOnlyParty } from "../support/parties.js";
+import { type LiveCall, LiveCalls } from "./live-calls.js";
 
 const RING_TIMEOUT_MS = 15_000;
 const WRAP_UP_MS = 2000;
-const OFFLINE_RETRY_MS = 1000;
+const RETRY_DELAY_MS = 1000;
 
-/** Matches one queue's callers with its agents. Only `routeCalls` changes calls, and it must not run concurrently. */
+/** Matches one queue's callers with its agents. Each call's requests run concurrently with those of the others. */
 export class QueueRouter {
-  /** The active calls that wait in the queue or have one of its agents. */
-  readonly #calls = new Map<string, Call>();
-  readonly #staleCallIds = new Set<string>();
-  readonly #lastBusyMsByAgentId = new Map<string, number>();
+  readonly #calls: LiveCalls;
+  /** The calls that have a running offer or dequeue. */
+  readonly #pendingCallIds = new Set<string>();
+  /** An agent may have hung up just before the snapshot. */
+  readonly #firstOfferMs = Date.now() + WRAP_UP_MS;
 
   constructor(
     private readonly client: CallswitchClient,
     private readonly queue: string,
     private readonly numbersByAgentId: Map<string, string>,
+    private readonly lastBusyMsByAgentId: Map<string, number>,
     initialCalls: Call[],
   ) {
-    initialCalls.forEach((call) => this.#storeCall(call));
+    this.#calls = new LiveCalls(queue, new Set(numbersByAgentId.keys()), initialCalls);
   }
 
   handleEvent(event: CallEvent): void {
-    const sourceIds = event.type === "call.joined" ? event.data.sources.map((source) => source.call_id) : [];
-    for (const callId of [event.call_id, ...sourceIds]) {
-      if (this.#calls.has(callId) || event.queue === this.queue || this.#hasOwnAgent(event))
-        this.#staleCallIds.add(callId);
-    }
+    this.#calls.handleEvent(event);
+    const agentId = event.type === "leg.hangup" && event.data.agent_id;
+    if (agentId && this.numbersByAgentId.has(agentId)) this.lastBusyMsByAgentId.set(agentId, Date.now());
   }
 
-  async routeCalls(): Promise<void> {
-    await this.#reloadStaleCalls();
-    const idleAgentIds = this.#findIdleAgents();
-    const queuedCalls = [...this.#calls.values()]
-      .filter((call) => call.queue_stay?.queue === this.queue && !this.#staleCallIds.has(call.call_id))
-      .sort((first, second) => first.queue_stay!.enqueued_at.localeCompare(second.queue_stay!.enqueued_at));
-    for (const call of queuedCalls) {
-      if (call.legs.some((leg) => leg.agent_id && leg.answered_at)) await this.#dequeueCall(call);
-      else if (call.legs.length === 1 && idleAgentIds.length > 0) await this.#offerCall(call, idleAgentIds.shift()!);
+  /** Starts the offers and dequeues that are due. An unexpected error of one is an unhandled rejection. */
+  routeCalls(): void {
+    const idleAgentIds = Date.now() < this.#firstOfferMs ? [] : this.#findIdleAgents();
+    const queuedCalls = [...this.#calls.callsById]
+      .filter(([callId, call]) => call.stay?.queue === this.queue && !this.#pendingCallIds.has(callId))
+      .sort(([, first], [, second]) => first.stay!.enqueued_at.localeCompare(second.stay!.enqueued_at));
+    for (const [callId, call] of queuedCalls) {
+      if (call.stay!.answered_at) void this.#trackTask(callId, this.#dequeueCall(callId));
+      else if (idleAgentIds.length > 0 && call.reservedAgentIds.length === 0 && findTransferableLeg(call.legs))
+        void this.#trackTask(callId, this.#offerCall(callId, call, idleAgentIds.shift()!));
     }
-  }
-
-  /** The iteration also reaches the ids that are added meanwhile, such as a transferred call's successors. */
-  async #reloadStaleCalls(): Promise<void> {
-    for (const callId of this.#staleCallIds) {
-      this.#staleCallIds.delete(callId);
-      const call = await this.client.getCall(callId).catch((error: unknown) => {
-        this.#staleCallIds.add(callId);
-        throw error;
-      });
-      if (call.status === "offline") setTimeout(() => this.#staleCallIds.add(callId), OFFLINE_RETRY_MS);
-      else this.#storeCall(call);
-    }
-  }
-
-  #storeCall(call: Call): void {
-    for (const agentId of this.#calls.get(call.call_id)?.agent_ids ?? [])
-      this.#lastBusyMsByAgentId.set(agentId, Date.now());
-    for (const successorId of call.successors) this.#staleCallIds.add(successorId);
-    if (call.status === "active" && (call.queue_stay?.queue === this.queue || this.#hasOwnAgent(call)))
-      this.#calls.set(call.call_id, call);
-    else this.#calls.delete(call.call_id);
   }
 
   /** Returns the agents who can take a call, longest idle first. */
   #findIdleAgents(): string[] {
-    const busyAgentIds = new Set([...this.#calls.values()].flatMap((call) => call.agent_ids));
-    const getLastBusyMs = (agentId: string) => this.#lastBusyMsByAgentId.get(agentId) ?? 0;
+    const busyAgentIds = this.#calls.getBusyAgentIds();
+    const getLastBusyMs = (agentId: string) => this.lastBusyMsByAgentId.get(agentId) ?? 0;
     return [...this.numbersByAgentId.keys()]
-      .filter((agentId) => !busyAgentIds.has(agentId) && Date.now() - getLastBusyMs(agentId) >= WRAP_UP_MS)
+      .filter((agentId) => !busyAgentIds.has(agentId) && Date.now() - getLastBusyMs(agentId) > WRAP_UP_MS)
       .sort((first, second) => getLastBusyMs(first) - getLastBusyMs(second));
   }
 
-  async #offerCall(call: Call, agentId: string): Promise<void> {
-    const { leg_id, answered_at } = call.legs[0]!;
-    // The agent counts as busy until the call is read again, whatever the transfer's outcome.
-    call.agent_ids.push(agentId);
-    this.#staleCallIds.add(call.call_id);
-    if (!answered_at) await this.client.sendCommand(call.call_id, { type: "answer", leg_id });
-    await this.client.sendCommand(call.call_id, {
-      type: "blind_transfer",
-      leg_id,
-      agent_id: agentId,
-      to: this.numbersByAgentId.get(agentId),
-      ring_timeout_ms: RING_TIMEOUT_MS,
-      keep_on_failure: true,
-    });
-    console.log(`Offered ${call.call_id} to ${agentId}`);
+  /** Excludes `callId` from routing until `task` has ended and the call is online, so an offline call takes no agent. */
+  async #trackTask(callId: string, task: Promise<void>): Promise<void> {
+    this.#pendingCallIds.add(callId);
+    await task.catch(handleRequestError);
+    do await setTimeout(RETRY_DELAY_MS);
+    while (this.#calls.callsById.has(callId) && (await this.#isOffline(callId)));
+    this.#pendingCallIds.delete(callId);
   }
 
-  async #dequeueCall(call: Call): Promise<void> {
-    this.#staleCallIds.add(call.call_id);
-    await this.client.sendCommand(call.call_id, { type: "dequeue", queue: this.queue });
+  async #isOffline(callId: string): Promise<boolean> {
+    const call = await this.client.getCall(callId).catch(handleRequestError);
+    return call?.status === "offline";
   }
 
-  #hasOwnAgent({ agent_ids }: Call | CallEvent): boolean {
-    return agent_ids.some((agentId) => this.numbersByAgentId.has(agentId));
+  /** After a transfer, `agentId` stays reserved until the `call.split` replaces `call`. */
+  async #offerCall(callId: string, call: LiveCall, agentId: string): Promise<void> {
+    let isTransferred = false;
+    call.reservedAgentIds = [agentId];
+    try {
+      // The events may be behind, and do not tell whether the call is offline.
+      const { queue_stay, legs } = await this.client.getCall(callId);
+      const leg = queue_stay?.queue === this.queue && !queue_stay.answered_at && findTransferableLeg(legs);
+      if (!leg) return;
+      if (!leg.answered_at) await this.client.sendCommand(callId, { type: "answer", leg_id: leg.leg_id });
+      await this.#sendUntilDecided(callId, {
+        type: "blind_transfer",
+        leg_id: leg.leg_id,
+        agent_id: agentId,
+        to: this.numbersByAgentId.get(agentId),
+        ring_timeout_ms: RING_TIMEOUT_MS,
+        keep_on_failure: true,
+      });
+      isTransferred = true;
+      console.log(`Offered ${callId} to ${agentId}`);
+    } finally {
+      if (!isTransferred) call.reservedAgentIds = [];
+    }
   }
+
+  /** Retries `command` with one request id until its outcome is known, because the agent's phone may be ringing. */
+  async #sendUntilDecided(callId: string, command: Command): Promise<unknown> {
+    const request_id = generateRequestId();
+    for (;;) {
+      try {
+        return await this.client.sendCommand(callId, { ...command, request_id });
+      } catch (error) {
+        if (!isRetryableError(error)) throw error;
+        console.warn(error.message);
+        await setTimeout(RETRY_DELAY_MS);
+      }
+    }
+  }
+
+  async #dequeueCall(callId: string): Promise<void> {
+    // The call may have started another wait since its last event.
+    const { queue_stay } = await this.client.getCall(callId);
+    if (queue_stay?.answered_at) await this.client.sendCommand(callId, { type: "dequeue", queue: this.queue });
+  }
+}
+
+/** A transfer would release a second party, and only its own phone may answer an outbound leg. */
+function findTransferableLeg(legs: LiveCall["legs"]): LiveCall["legs"][number] | undefined {
+  const leg = findOnlyParty(legs);
+  return leg?.answered_at || leg?.direction === "inbound" ? leg : undefined;
 }
