@@ -3,9 +3,10 @@ import { test } from "node:test";
 import type { Call, Signal } from "@callswitch/sdk";
 import { countPartitionsByInstance, waitUntil } from "@callswitch/testing";
 import { startFixture } from "../support/test-fixture.js";
+import { simulateOfflineCalls, startProxy } from "../support/test-proxy.js";
 
-const { client, startExample } = await startFixture();
-const assistant = startExample("assistant");
+const { cluster, client, startExample } = await startFixture();
+let assistant = startExample("assistant");
 
 /** Starts a call on the manual trunk, and returns the caller's actions. */
 async function callAssistant() {
@@ -23,6 +24,7 @@ async function callAssistant() {
   const waitForMenu = () => waitForValue("the menu plays", (call) => call.playbacks?.[0]?.playback_id);
   return {
     callId: call_id,
+    legId: leg_id,
     sendSignal,
     waitForMenu,
     waitForQueue: () => waitForValue("the caller is in a queue", (call) => call.queue_stay?.queue),
@@ -53,6 +55,72 @@ test("repeats the menu once, then transfers to the operator", async () => {
   await caller.hearMenu();
   await caller.sendSignal({ type: "dtmf", digit: "9" });
   assert.equal(await caller.waitForQueue(), "operator");
+});
+
+test("transfers by a digit that is pressed during the menu", async () => {
+  const caller = await callAssistant();
+  await caller.waitForMenu();
+  await caller.sendSignal({ type: "dtmf", digit: "2" });
+  assert.equal(await caller.waitForQueue(), "support");
+});
+
+for (const type of ["blind_transfer", "dial"] as const) {
+  test(`sends no command to a call that has an agent after ${type}`, async () => {
+    const caller = await callAssistant();
+    const playback_id = await caller.waitForMenu();
+    const target = { to: "2041", agent_id: "a17" };
+    const command = type === "dial" ? { type, ...target } : { type, ...target, leg_id: caller.legId };
+    const { leg_id, successors } = await client.sendCommand(caller.callId, command);
+    const callId = successors?.[0] ?? caller.callId;
+    await client.sendSignal(callId, { type: "answer", leg_id: leg_id!, signal_sequence: 1 });
+    await caller.sendSignal({ type: "playback_finished", playback_id });
+    await caller.sendSignal({ type: "speech", text: "What is the price?" });
+    const { offset } = await waitUntil("the speech is published", async () =>
+      (await client.getJournal(callId)).find(({ type }) => type === "speech.transcribed"),
+    );
+    await waitUntil(
+      "the assistant has handled the speech",
+      async () => (await client.getSubscription("assistant")).acked_offset >= offset,
+    );
+
+    assert.deepEqual(
+      (await client.getJournal(callId)).slice(-3).map(({ type }) => type),
+      ["leg.answered", "playback.finished", "speech.transcribed"],
+    );
+  });
+}
+
+test("still serves a caller whom a supervisor monitors", async () => {
+  const caller = await callAssistant();
+  await caller.waitForMenu();
+  const supervisor = await client.createCall({ type: "originate", to: "2099", agent_id: "supervisor" });
+  await client.sendCommand(caller.callId, { type: "conference", other_call_id: supervisor.call_id, role: "monitor" });
+  await caller.sendSignal({ type: "speech", text: "I need help" });
+  await waitUntil("the caller is in the queue", async () =>
+    (await client.getSnapshot({ queues: ["support"] })).calls.some((call) => call.queue_stay?.leg_id === caller.legId),
+  );
+});
+
+test("acknowledges past an offline call, and serves it when it returns, also after a restart", async (context) => {
+  await assistant.kill();
+  context.after(() => (assistant = startExample("assistant")));
+  const [offlineCaller, onlineCaller] = [await callAssistant(), await callAssistant()];
+  const interceptor = simulateOfflineCalls((callId) => callId === offlineCaller.callId);
+  const { environment } = await startProxy(context, cluster.gatewayUrls[0]!, interceptor);
+  const instance = startExample("assistant", [], environment);
+  await onlineCaller.waitForMenu();
+  const { offset } = await client.getSnapshot();
+  await waitUntil(
+    "the offline call's event is acknowledged",
+    async () => (await client.getSubscription("assistant")).acked_offset >= offset,
+  );
+  await instance.kill();
+
+  const successor = startExample("assistant");
+  await offlineCaller.hearMenu();
+  await offlineCaller.sendSignal({ type: "dtmf", digit: "1" });
+  await offlineCaller.assertTransferToSales();
+  await successor.kill();
 });
 
 test("transfers by a digit, and repeats no command when every event is redelivered", async () => {
