@@ -1,24 +1,43 @@
 /** @import { CallContext, CallEvent, Snapshot } from "@callswitch/sdk" */
-import { consumeWithTickets } from "@callswitch/sdk";
+import { CallswitchError, consumeWithTickets, ExactNumber } from "@callswitch/sdk";
 
 /** @typedef {{callId: string, state: string} & Pick<CallContext, "caller" | "queue" | "attributes">} Card */
 
 /** @type {Map<string, Card>} By the id of the agent's leg, which joins and splits do not change. */
 const cards = new Map();
+let agentId = "";
 
 addEventListener("error", (event) => showStatus(`Stopped: ${event.message}`));
 
-/** @type {{agentId: string, urls: string[], snapshot: Snapshot}} */
-const { agentId, urls, snapshot } = JSON.parse(await fetchSession());
-for (const call of snapshot.calls) storeCall(call.call_id, call);
-showCards();
-await consumeWithTickets(handleEvent, {
-  urls,
-  afterOffset: snapshot.offset,
-  getTicketPath: () => fetchText("POST", "/ticket"),
-  onConnected: () => showStatus(`Connected as ${agentId}`),
-  onRetry: (error) => showStatus(`Reconnecting: ${error.message}`),
-}).done;
+for (;;) {
+  // The SDK resumes the stream by itself. A new snapshot is needed only if its offset expires.
+  await followEvents().catch((/** @type {unknown} */ error) => {
+    cards.clear();
+    showCards();
+    if (!(error instanceof CallswitchError && error.code === "cursor_expired")) throw error;
+    showStatus(`Reconnecting: ${error.message}`);
+  });
+  await waitForRetry();
+}
+
+async function followEvents() {
+  /** @type {{agentId: string, urls: string[], snapshot: Snapshot}} */
+  const session = JSON.parse(await fetchSession());
+  agentId = session.agentId;
+  for (const call of session.snapshot.calls) storeCall(call.call_id, call);
+  showCards();
+  await consumeWithTickets(handleEvent, {
+    urls: session.urls,
+    afterOffset: session.snapshot.offset,
+    getTicketPath: () => fetchText("POST", "/ticket"),
+    onConnected: () => showStatus(`Connected as ${agentId}`),
+    onRetry: (error) => showStatus(`Reconnecting: ${error.message}`),
+  }).done;
+}
+
+function waitForRetry() {
+  return new Promise((resolve) => setTimeout(resolve, 1000 + 1000 * Math.random()));
+}
 
 /** Retries for as long as an outage lasts. */
 async function fetchSession() {
@@ -27,7 +46,7 @@ async function fetchSession() {
       return await fetchText("GET", "/session");
     } catch (error) {
       showStatus(`Reconnecting: ${error}`);
-      await new Promise((resolve) => setTimeout(resolve, 1000 + 1000 * Math.random()));
+      await waitForRetry();
     }
   }
 }
@@ -88,13 +107,18 @@ function showCards() {
 function renderCard({ caller = "Unknown caller", queue = "no queue", state, attributes }) {
   const items = Object.entries(attributes)
     .filter(([, value]) => value !== null)
-    .map(([key, value]) => createElement("li", `${key}: ${typeof value === "string" ? value : JSON.stringify(value)}`));
+    .map(([key, value]) => createElement("li", `${key}: ${formatValue(value)}`));
   return createElement(
     "article",
     createElement("h2", caller),
     createElement("p", `${queue}, ${state}`),
     createElement("ul", ...items),
   );
+}
+
+/** @param {unknown} value */
+function formatValue(value) {
+  return typeof value === "string" || value instanceof ExactNumber ? String(value) : JSON.stringify(value);
 }
 
 /**

@@ -2,6 +2,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { launchChromium } from "@callswitch/testing";
 import { startFixture } from "../support/test-fixture.js";
+import { startProxy } from "../support/test-proxy.js";
 
 const { cluster, client, startExample } = await startFixture({ settings: { "http.cors_origins": ["*"] } });
 
@@ -63,4 +64,45 @@ test("recovers when it is loaded during an outage", async (context) => {
   await cluster.restartNode("gateway-1");
   await page.getByText("Connected as a20").waitFor();
   await page.getByText("no queue, answered").waitFor();
+});
+
+test("replaces its cards from a new snapshot once its offset has expired", async (context) => {
+  const browser = await launchChromium();
+  context.after(() => browser.close());
+  const page = await browser.newPage();
+  let streamState: "served" | "refused" | "expired" = "served";
+  const { environment, server } = await startProxy(context, cluster.gatewayUrls[0]!, (request, response) => {
+    if (streamState === "refused") response.writeHead(503).end();
+    else if (request.url!.startsWith("/v1/snapshot")) streamState = "served";
+    else if (streamState === "expired") request.url = request.url!.replace(/after_offset=\d+/, "after_offset=1");
+  });
+  const { call_id } = await client.createCall({ type: "originate", from: "+15550101", to: "2051", agent_id: "a21" });
+  await page.goto(await startExample("screen-pop", ["a21", "0"], environment).waitForOutput(/http:\S+\d\//));
+  await page.getByText("Connected as a21").waitFor();
+  await page.getByText("+15550101").waitFor();
+
+  streamState = "refused";
+  server.closeAllConnections();
+  await client.sendCommand(call_id, { type: "hangup" });
+  await client.createCall({ type: "originate", from: "+15550102", to: "2051", agent_id: "a21" });
+  streamState = "expired";
+
+  await page.getByText("+15550102").waitFor();
+  await page.getByText("Connected as a21").waitFor();
+  assert.deepEqual(await page.locator("h2").allTextContents(), ["+15550102"]);
+});
+
+test("shows a large number without quotes, both live and after a reload", async (context) => {
+  const browser = await launchChromium();
+  context.after(() => browser.close());
+  const page = await browser.newPage();
+  await page.goto(await startExample("screen-pop", ["a22", "0"]).waitForOutput(/http:\S+\d\//));
+  await page.getByText("Connected as a22").waitFor();
+
+  const attributes = { account: 12345678901234567890n };
+  await client.createCall({ type: "originate", to: "2052", agent_id: "a22", attributes });
+
+  assert.equal(await page.locator("li").textContent(), "account: 12345678901234567890");
+  await page.reload();
+  assert.equal(await page.locator("li").textContent(), "account: 12345678901234567890");
 });

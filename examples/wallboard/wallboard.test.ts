@@ -1,7 +1,9 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import { setTimeout } from "node:timers/promises";
 import { waitUntil } from "@callswitch/testing";
 import { startFixture } from "../support/test-fixture.js";
+import { startProxy } from "../support/test-proxy.js";
 import { Wallboard } from "./wallboard.js";
 
 const { cluster, client, startExample } = await startFixture();
@@ -44,4 +46,28 @@ test("its snapshot and stream give the figures of a later snapshot, also across 
     ],
   );
   await wallboard.waitForOutput(new RegExp(JSON.stringify(expected).replace(/\W/g, "\\$&")));
+});
+
+test("says that it is out of date while its stream is connected but behind", async (context) => {
+  let isBehind = true;
+  const { environment } = await startProxy(context, cluster.gatewayUrls[0]!, async ({ url }, response) => {
+    const offset = Number(/after_offset=(\d+)/.exec(url!)?.[1]);
+    if (!offset || !isBehind) return;
+    response.writeHead(200, { "content-type": "text/event-stream" });
+    response.write(`data: {"type":"ready","consumer_epoch":0,"after_offset":${offset}}\n\n`);
+    while (isBehind && !response.destroyed) {
+      response.write(`data: {"type":"heartbeat","scanned_offset":${offset}}\n\n`);
+      await setTimeout(50);
+    }
+    response.end();
+  });
+  const wallboard = startExample("wallboard", [], environment);
+  context.after(() => wallboard.stop());
+  await wallboard.waitForOutput(/"connected":true/);
+
+  await enqueueCaller("delayed");
+
+  await wallboard.waitForOutput(/"connected":true.*\n(\{"connected":false.*\n){3}/);
+  isBehind = false;
+  await wallboard.waitForOutput(/(\{"connected":true.*"delayed".*\n){8}/);
 });
