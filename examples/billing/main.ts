@@ -1,16 +1,22 @@
 import { readFileSync } from "node:fs";
-import type { CallEvent, PartitionContext } from "@callswitch/sdk";
+import { type CallEvent, CallswitchError, type PartitionContext } from "@callswitch/sdk";
 import pg from "pg";
 import { createClient, getPartitionCount, readEnvironmentVariable } from "../support/client.js";
 
 const SUBSCRIPTION = "billing";
 const IDLE_SAVE_INTERVAL_MS = 10_000;
+const DATABASE_TIMEOUT_MS = 20_000;
 const SAVE_BILLS = readFileSync(new URL("save-bills.sql", import.meta.url), "utf8");
 
 // After a restore of the cluster, the stored offsets have expired, and legs that are already billed may end again.
 const isAfterRestore = process.argv.includes("--after-restore");
 const client = createClient();
-const database = new pg.Pool({ connectionString: readEnvironmentVariable("DATABASE_URL") });
+// The SDK keeps a partition for as long as its handler runs, so every query needs a timeout.
+const database = new pg.Pool({
+  connectionString: readEnvironmentVariable("DATABASE_URL"),
+  connectionTimeoutMillis: DATABASE_TIMEOUT_MS,
+  query_timeout: DATABASE_TIMEOUT_MS,
+});
 await database.query(readFileSync(new URL("schema.sql", import.meta.url), "utf8"));
 
 await client.createSubscription(SUBSCRIPTION, {
@@ -19,6 +25,7 @@ await client.createSubscription(SUBSCRIPTION, {
   partitions: getPartitionCount(),
   order: "call",
 });
+if (isAfterRestore) await replaceExpiredOffsets();
 const heldPartitions = new Set<PartitionContext>();
 const consumer = client.consumeSubscriptionBatches(
   SUBSCRIPTION,
@@ -44,12 +51,39 @@ function formatProgressKey(partition: number): string {
   return partition === 0 ? SUBSCRIPTION : `${SUBSCRIPTION}/${partition}`;
 }
 
+/** Replays every retained leg instead of those after the cursor, because the database may be older than the cursor. */
+async function replaceExpiredOffsets(): Promise<void> {
+  const { rows } = await database.query<{ processed_offset: string }>("SELECT DISTINCT processed_offset FROM progress");
+  const expiredOffsets: string[] = [];
+  for (const { processed_offset } of rows)
+    if (await isOffsetExpired(Number(processed_offset))) expiredOffsets.push(processed_offset);
+  if (expiredOffsets.length === 0) return;
+  const { acked_offset } = await client.seekSubscription(SUBSCRIPTION, { start: "earliest" });
+  await database.query("UPDATE progress SET processed_offset = $1 WHERE processed_offset = ANY($2)", [
+    acked_offset,
+    expiredOffsets,
+  ]);
+}
+
+async function isOffsetExpired(afterOffset: number): Promise<boolean> {
+  const probe = client.consumeEvents(() => undefined, { afterOffset, filter: { types: ["leg.hangup"] } });
+  try {
+    await Promise.race([probe.done, probe.waitUntilReady()]);
+    await probe.stop();
+    return false;
+  } catch (error) {
+    if (!(error instanceof CallswitchError && error.code === "cursor_expired")) throw error;
+    console.warn(`${error.message} Billing replays the retained legs, and cannot bill an earlier one.`);
+    return true;
+  }
+}
+
 async function loadOffset(partition: number, cursor: number): Promise<number> {
   const { rows } = await database.query<{ processed_offset: string }>(
     `INSERT INTO progress VALUES ($1, $2)
-     ON CONFLICT (subscription) DO UPDATE SET processed_offset = greatest(progress.processed_offset, $3)
+     ON CONFLICT (subscription) DO UPDATE SET processed_offset = progress.processed_offset
      RETURNING processed_offset`,
-    [formatProgressKey(partition), cursor, isAfterRestore ? cursor : 0],
+    [formatProgressKey(partition), cursor],
   );
   return Number(rows[0]!.processed_offset);
 }

@@ -1,0 +1,68 @@
+import assert from "node:assert/strict";
+import { once } from "node:events";
+import { type AddressInfo, connect, createServer } from "node:net";
+import { test, type TestContext } from "node:test";
+import type { NewToken } from "@callswitch/sdk";
+import { waitUntil } from "@callswitch/testing";
+import pg from "pg";
+import { startFixture } from "../support/test-fixture.js";
+
+const { client, startProcess, startExample } = await startFixture();
+
+/** Starts a database, and creates an application so that the test has its own subscription. */
+async function startDatabase(context: TestContext, application: string) {
+  const postgres = startProcess(["examples/billing/with-postgres", "sleep", "600"]);
+  const DATABASE_URL = await postgres.waitForOutput(/postgresql:\S+(?=\n)/);
+  const database = new pg.Pool({ connectionString: DATABASE_URL });
+  context.after(() => database.end());
+  const { token } = await client.sendRequest<NewToken>("POST", "/v1/tokens", { application, scopes: ["events"] });
+  return { database, environment: { DATABASE_URL, CALLSWITCH_TOKEN: token, PARTITIONS: "1" } };
+}
+
+async function createEndedLeg(): Promise<RegExp> {
+  const { leg_id } = await client.createCall({ type: "originate", to: "busy" });
+  return new RegExp(`Billed ${leg_id}:`);
+}
+
+test("with --after-restore, billing does not skip the bills that its database has lost", async (context) => {
+  const { database, environment } = await startDatabase(context, "rollback");
+  const billing = startExample("billing", ["--after-restore"], environment);
+  await billing.waitForOutput(await createEndedLeg());
+  await database.query("CREATE TABLE progress_copy AS TABLE progress");
+  const lostBill = await createEndedLeg();
+  await billing.waitForOutput(lostBill);
+  const { offset } = await client.getSnapshot();
+  await waitUntil("the bill is acknowledged", async () => {
+    const path = "/v1/subscriptions/billing?application=rollback";
+    return (await client.sendRequest<{ acked_offset: number }>("GET", path)).acked_offset >= offset;
+  });
+  await billing.kill();
+
+  await database.query("TRUNCATE bills, totals, progress; INSERT INTO progress TABLE progress_copy");
+  const restarted = startExample("billing", ["--after-restore"], environment);
+  await assert.rejects(restarted.waitForOutput(/Billing after/), /cursor_conflict/);
+
+  // A copy of the database from before a restore of the cluster has an offset that the cluster has lost.
+  await database.query("UPDATE progress SET processed_offset = 1");
+  await startExample("billing", ["--after-restore"], environment).waitForOutput(lostBill);
+});
+
+test("an instance whose database connections get no answer exits, and another one bills its legs", async (context) => {
+  const { environment } = await startDatabase(context, "timeout");
+  let dropsData = false;
+  const proxy = createServer((socket) => {
+    const upstream = connect(`${environment.DATABASE_URL.split("host=")[1]}/.s.PGSQL.5432`);
+    socket.on("data", (chunk) => dropsData || upstream.write(chunk)).on("close", () => upstream.destroy());
+    upstream.on("error", () => undefined).pipe(socket.on("error", () => undefined));
+  });
+  await once(proxy.listen(0, "127.0.0.1").unref(), "listening");
+  const DATABASE_URL = `postgresql://billing@127.0.0.1:${(proxy.address() as AddressInfo).port}/postgres`;
+  const isolated = startExample("billing", [], { ...environment, DATABASE_URL });
+  await isolated.waitForOutput(/Billing after/);
+
+  dropsData = true;
+  const bill = await createEndedLeg();
+
+  await assert.rejects(isolated.waitForOutput(bill), /exited with status 1.*timeout/s);
+  await startExample("billing", [], environment).waitForOutput(bill);
+});
