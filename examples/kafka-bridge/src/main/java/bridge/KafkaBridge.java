@@ -1,9 +1,7 @@
 package bridge;
 
-import static java.util.stream.Collectors.toMap;
-import java.util.stream.StreamSupport;
-import org.apache.kafka.common.PartitionInfo;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.toMap;
 
 import io.callswitch.client.CallswitchClient;
 import io.callswitch.client.model.Event;
@@ -17,6 +15,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.stream.Stream;
+import java.util.stream.StreamSupport;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
@@ -24,6 +23,7 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.PartitionInfo;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.apache.kafka.common.serialization.StringDeserializer;
@@ -56,7 +56,13 @@ public final class KafkaBridge {
                 .ifPresent(builder::caCertificate);
         try (var client = builder.build();
                 var producer = new KafkaProducer<>(
-                        Map.<String, Object>of("bootstrap.servers", servers, "transactional.id", name, "max.request.size", MAX_RECORD_BYTES),
+                        Map.<String, Object>of(
+                                "bootstrap.servers",
+                                servers,
+                                "transactional.id",
+                                name,
+                                "max.request.size",
+                                MAX_RECORD_BYTES),
                         new StringSerializer(),
                         new ByteArraySerializer())) {
             createTopics(servers, topic, cursorTopic);
@@ -67,9 +73,12 @@ public final class KafkaBridge {
             producer.initTransactions();
             var consumer = client.consumeSubscription(name).batchLimits(5000, Duration.ZERO);
             // The subscription's own cursor may be of an earlier Kafka cluster, so an empty topic needs a seek.
-            readCursor(servers, producer, topic, cursorTopic).ifPresentOrElse(consumer::afterOffset, () -> client
-                    .sendGatewayRequest("POST", "/v1/subscriptions/" + name + "/seek", Map.of("start", "earliest"))
-                    .join());
+            readCursor(servers, producer, topic, cursorTopic)
+                    .ifPresentOrElse(
+                            consumer::afterOffset,
+                            () -> client.sendGatewayRequest(
+                                            "POST", "/v1/subscriptions/" + name + "/seek", Map.of("start", "earliest"))
+                                    .join());
             System.out.println("Copying events to " + topic);
             consumer.startBatches((events, _) -> writeBatch(producer, topic, cursorTopic, events))
                     .getCompletion()
@@ -81,7 +90,8 @@ public final class KafkaBridge {
         try (Admin admin = Admin.create(Map.<String, Object>of("bootstrap.servers", servers))) {
             Set<String> existingNames = admin.listTopics().names().get();
             admin.createTopics(Stream.of(
-                                    new NewTopic(topic, Optional.of(1), Optional.empty()).configs(Map.of("max.message.bytes", String.valueOf(MAX_RECORD_BYTES))),
+                                    new NewTopic(topic, Optional.of(1), Optional.empty())
+                                            .configs(Map.of("max.message.bytes", String.valueOf(MAX_RECORD_BYTES))),
                                     new NewTopic(cursorTopic, Optional.of(1), Optional.empty())
                                             .configs(Map.of("cleanup.policy", "compact", "segment.bytes", "4194304")))
                             .filter(newTopic -> !existingNames.contains(newTopic.name()))
@@ -92,7 +102,8 @@ public final class KafkaBridge {
     }
 
     /** Returns the last committed offset. Throws if only one of the topics was ever written, because events would be repeated or omitted. */
-    private static OptionalLong readCursor(String servers, KafkaProducer<?, ?> producer, String topic, String cursorTopic) throws Exception {
+    private static OptionalLong readCursor(
+            String servers, KafkaProducer<?, ?> producer, String topic, String cursorTopic) throws Exception {
         try (Admin admin = Admin.create(Map.<String, Object>of("bootstrap.servers", servers));
                 var consumer = new KafkaConsumer<>(
                         Map.<String, Object>of(
@@ -107,27 +118,36 @@ public final class KafkaBridge {
             OptionalLong cursor = readValues(admin, consumer, producer.partitionsFor(cursorTopic))
                     .mapToLong(Long::parseLong)
                     .max();
-            boolean topicWritten = readValues(admin, consumer, producer.partitionsFor(topic)).findAny().isPresent()
-                    || consumer.beginningOffsets(consumer.assignment()).values().stream().anyMatch(offset -> offset > 0);
+            boolean topicWritten = readValues(admin, consumer, producer.partitionsFor(topic))
+                            .findAny()
+                            .isPresent()
+                    || consumer.beginningOffsets(consumer.assignment()).values().stream()
+                            .anyMatch(offset -> offset > 0);
             if (topicWritten != cursor.isPresent()) {
-                throw new IllegalStateException(topicWritten
-                        ? cursorTopic + " has no cursor for the records of " + topic + ". Use a new topic."
-                        : cursorTopic + " has a cursor, but " + topic + " is empty. Delete " + cursorTopic + " too.");
+                throw new IllegalStateException(
+                        topicWritten
+                                ? cursorTopic + " has no cursor for the records of " + topic + ". Use a new topic."
+                                : cursorTopic + " has a cursor, but " + topic + " is empty. Delete " + cursorTopic
+                                        + " too.");
             }
             return cursor;
         }
     }
 
     /** Lazily reads the committed values of all of a topic's partitions. */
-    private static Stream<String> readValues(Admin admin, KafkaConsumer<String, String> consumer, List<PartitionInfo> partitions) throws Exception {
+    private static Stream<String> readValues(
+            Admin admin, KafkaConsumer<String, String> consumer, List<PartitionInfo> partitions) throws Exception {
         // Unlike the consumer's own end offsets, these include a transaction whose commit marker is still in transit.
         var endOffsets = admin.listOffsets(partitions.stream()
-                        .collect(toMap(info -> new TopicPartition(info.topic(), info.partition()), _ -> OffsetSpec.latest())))
+                        .collect(toMap(
+                                info -> new TopicPartition(info.topic(), info.partition()), _ -> OffsetSpec.latest())))
                 .all()
                 .get();
         consumer.assign(endOffsets.keySet());
         return Stream.generate(() -> consumer)
-                .takeWhile(_ -> endOffsets.entrySet().stream().anyMatch(end -> consumer.position(end.getKey()) < end.getValue().offset()))
+                .takeWhile(_ -> endOffsets.entrySet().stream()
+                        .anyMatch(end ->
+                                consumer.position(end.getKey()) < end.getValue().offset()))
                 .flatMap(_ -> StreamSupport.stream(consumer.poll(POLL_TIMEOUT).spliterator(), false))
                 .map(ConsumerRecord::value);
     }

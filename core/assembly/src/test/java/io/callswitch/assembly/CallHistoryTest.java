@@ -17,6 +17,7 @@ import io.callswitch.protocol.ClusterSetting;
 import io.callswitch.protocol.ClusterSettings;
 import io.callswitch.protocol.ErrorCode;
 import io.callswitch.protocol.Result;
+import io.callswitch.protocol.Trunks;
 import io.callswitch.protocol.proto.Bill;
 import io.callswitch.protocol.proto.CallState;
 import io.callswitch.protocol.proto.Command;
@@ -25,12 +26,15 @@ import io.callswitch.protocol.proto.Event;
 import io.callswitch.protocol.proto.EventType;
 import io.callswitch.protocol.proto.Leg;
 import io.callswitch.replication.ReplicationSettings;
+import io.callswitch.testing.ExpectedFailure;
 import io.callswitch.testkit.SimulatedMachine;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -218,6 +222,120 @@ class CallHistoryTest {
         cluster.waitUntilServing();
 
         verifySearches();
+    }
+
+    @Test
+    void rebuildsTheIndexAfterItsDirectoryIsDeleted() {
+        runCalls(40);
+        listIndexFiles().forEach(name -> getMachine().getDisk().delete("history/" + name));
+        getMachine().getDisk().delete("history");
+
+        assertThat(getErrorCode(findPage(createUnfilteredQuery(1000)))).isEqualTo(ErrorCode.UNAVAILABLE);
+        verifySearches();
+    }
+
+    @Test
+    void reportsNoEndedCallAsActiveWhileItsEventsExpire() {
+        List<CommandResult> calls =
+                Stream.generate(this::createManualCall).limit(8).toList();
+        for (int index = 0; index < 400; index++) {
+            for (CommandResult call : calls) {
+                sendCommand(call, traffic.createCommand(Command.Type.ENQUEUE).setQueue("q" + index % 2));
+            }
+        }
+        calls.forEach(call -> sendCommand(call, traffic.createCommand(Command.Type.HANGUP)));
+        cluster.simulation.runFor(70 * SECOND);
+        long endOffset = getFeed().getEndOffset();
+        var retention = ClusterSettings.DEFAULTS.withValue(ClusterSetting.EVENT_RETENTION, 60 * SECOND);
+        List<Result<Lease<CallPage>>> results = new ArrayList<>();
+
+        // The stall holds the search after its first reads, until the events that it has yet to read have expired.
+        getHistory().findCalls("test", createUnfilteredQuery(100), results::add);
+        cluster.simulation.runUntil(() -> getSearchBufferBytes() > 0, SECOND);
+        cluster.simulation.runUntil(() -> getSearchBufferBytes() == 0, SECOND);
+        cluster.getEntryNode().getController().getAdmin().changeSettings(retention, _ -> {});
+        getMachine().getDisk().setStalled(true);
+        cluster.simulation.runUntil(() -> getFeed().getFloorOffset() == endOffset, 10 * SECOND);
+        assertThat(results).isEmpty();
+        getMachine().getDisk().setStalled(false);
+        cluster.simulation.runUntil(() -> !results.isEmpty(), 10 * SECOND);
+
+        assertThat(getValue(results.getFirst()).value().calls())
+                .noneMatch(call -> call.getEnd().status() == CallState.Status.ACTIVE);
+    }
+
+    @Test
+    void boundsTheBytesOfEventsThatASearchHolds() {
+        CommandResult call = createManualCall();
+        for (int index = 0; index < 10; index++) {
+            sendCommand(call, traffic.createCommand(Command.Type.PLAY).setText("a".repeat(9000)));
+        }
+        for (int index = 0; index < 200; index++) {
+            sendCommand(call, traffic.createCommand(Command.Type.ENQUEUE).setQueue("q" + index));
+        }
+        cluster.simulation.runFor(SECOND);
+        List<Result<Lease<CallPage>>> results = new ArrayList<>();
+        var bufferBytes = new LongSummaryStatistics();
+
+        getHistory().findCalls("test", createUnfilteredQuery(1), results::add);
+        cluster.simulation.runUntil(
+                () -> {
+                    bufferBytes.accept(getSearchBufferBytes());
+                    return !results.isEmpty();
+                },
+                10 * SECOND);
+
+        assertThat(bufferBytes.getMax()).isBetween(1L << 20, 8L << 20);
+        assertThat(getSearchBufferBytes()).isZero();
+        assertThat(getValue(results.getFirst()).value().calls().getFirst().getQueues())
+                .hasSize(200);
+    }
+
+    @Test
+    @ExpectedFailure(bug = "delivery-8", message = "start times")
+    void listsTheCallsOfAFeedOutageNewestFirst() {
+        cluster.gatewayIds.forEach(id -> cluster.simulation.getMachine(id).crash());
+        for (int index = 0; index < 20; index++) {
+            createManualCall();
+            cluster.simulation.runFor(SECOND / 2);
+        }
+        cluster.gatewayIds.forEach(cluster::startNode);
+        cluster.waitUntilServing();
+
+        assertThat(findCalls(Map.of()).stream()
+                        .map(call -> call.getStart().timeMicros())
+                        .toList())
+                .hasSize(20)
+                .as("start times")
+                .isSortedAccordingTo(Comparator.reverseOrder());
+    }
+
+    @Test
+    @ExpectedFailure(bug = "J31", message = "live calls")
+    void findsALiveCallWhoseEventsHaveExpired() {
+        CommandResult call = createManualCall();
+        var retention = ClusterSettings.DEFAULTS.withValue(ClusterSetting.EVENT_RETENTION, 60 * SECOND);
+        cluster.<Long>waitForValue(
+                callback -> cluster.getEntryNode().getController().getAdmin().changeSettings(retention, callback));
+        cluster.simulation.runFor(70 * SECOND);
+        assertThat(cluster.readLiveCalls(GATEWAY_ID)).hasSize(1);
+
+        assertThat(findCalls(Map.of()).stream().map(CallSummary::getCallId).toList())
+                .as("live calls")
+                .containsExactly(call.getCallId());
+    }
+
+    private CommandResult createManualCall() {
+        return getValue(cluster.sendCommand(
+                "", traffic.createOriginate().setTrunk(Trunks.MANUAL).build()));
+    }
+
+    private static CallQuery createUnfilteredQuery(int limit) {
+        return new CallQuery(Map.of(), CallQuery.NO_FROM_TIME, CallQuery.NO_TO_TIME, CallQuery.FIRST_PAGE, limit);
+    }
+
+    private long getSearchBufferBytes() {
+        return (long) getMachine().getProcess().getMetrics().getValue("history_search_buffer_bytes");
     }
 
     private void runCalls(int count) {

@@ -11,6 +11,8 @@ import io.callswitch.protocol.Result;
 import io.callswitch.runtime.ConcurrencyLimiter;
 import io.callswitch.runtime.Environment;
 import io.callswitch.runtime.Scheduler;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Consumer;
 
 /**
@@ -32,6 +34,7 @@ public final class CallHistory {
     private final QueryQueue<CallPage> pageQueue;
     private final QueryQueue<Long> timeQueue;
     private final ConcurrencyLimiter pageLimiter = new ConcurrencyLimiter(MAX_RUNNING_PAGE_SEARCHES);
+    private final List<PageSearch> runningSearches = new ArrayList<>();
 
     public CallHistory(Environment environment, FeedReplica feed, CallQueries queries, FeedSettings settings) {
         this.feed = feed;
@@ -43,6 +46,14 @@ public final class CallHistory {
         pageQueue = queries.createQueue("call search", CallPage::countBytes);
         timeQueue = queries.createQueue("time search", _ -> 0);
         feed.addListener(updater);
+        environment
+                .metrics()
+                .registerGauge(
+                        "history_search_buffer_bytes",
+                        "The size of the events that call searches hold in memory.",
+                        () -> runningSearches.stream()
+                                .mapToLong(PageSearch::getBufferBytes)
+                                .sum());
     }
 
     public void findCalls(String application, CallQuery query, Consumer<Result<Lease<CallPage>>> callback) {
@@ -77,9 +88,13 @@ public final class CallHistory {
     }
 
     private void runPageSearch(CallQuery query, Consumer<Result<CallPage>> callback) {
-        pageLimiter.submitTask(
-                "",
-                onFinished ->
-                        new PageSearch(core, feed, updater, query, callback.andThen(_ -> onFinished.run())).start());
+        pageLimiter.submitTask("", onFinished -> {
+            var search = new PageSearch(core, feed, updater, query, callback.andThen(_ -> {
+                runningSearches.removeIf(Search::isFinished);
+                onFinished.run();
+            }));
+            runningSearches.add(search);
+            search.start();
+        });
     }
 }

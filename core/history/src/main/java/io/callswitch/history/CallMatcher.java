@@ -12,7 +12,7 @@ import java.util.Map;
 /** Summarizes one candidate from its events, and compares their exact values and times with a query. */
 final class CallMatcher {
     final long startOffset;
-    final CallSummary summary = new CallSummary();
+    CallSummary summary = new CallSummary();
     private final CallQuery query;
     private final Map<SearchField, String> missingValues = new EnumMap<>(SearchField.class);
     private final EventScanner scanner = new EventScanner((field, array, start, end) -> {
@@ -24,6 +24,16 @@ final class CallMatcher {
     CallMatcher(CallQuery query, long startOffset) {
         this.query = query;
         this.startOffset = startOffset;
+        requireAllValues();
+    }
+
+    /** Forgets the events that were applied. */
+    void discardEvents() {
+        summary = new CallSummary();
+        requireAllValues();
+    }
+
+    private void requireAllValues() {
         query.values().forEach((field, value) -> missingValues.put(field, field.normalizeValue(value)));
     }
 

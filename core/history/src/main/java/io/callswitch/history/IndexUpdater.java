@@ -11,6 +11,8 @@ import io.callswitch.runtime.Environment;
 import io.callswitch.runtime.Metrics;
 import io.callswitch.runtime.Scheduler;
 import io.callswitch.runtime.Worker;
+import java.io.UncheckedIOException;
+import java.nio.file.NoSuchFileException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -205,10 +207,19 @@ final class IndexUpdater implements FeedListener {
             index.updateBounds(taskGeneration, floorOffset);
             result = task.apply(index);
         } catch (IndexFiles.CorruptIndexException exception) {
-            LOGGER.warn("{}; indexing the call history again", exception.getMessage());
-            index.clear();
-            result = Result.ofError(ErrorCode.UNAVAILABLE, "This gateway found a corrupt index and is rebuilding it.");
+            result = discardIndex(exception);
+        } catch (UncheckedIOException exception) {
+            if (!(exception.getCause() instanceof NoSuchFileException)) {
+                throw exception;
+            }
+            result = discardIndex(exception);
         }
         return new Outcome<>(result, index.getLastOffset(), index.estimateFileBytes());
+    }
+
+    private <T> Result<T> discardIndex(RuntimeException cause) {
+        LOGGER.warn("{}; indexing the call history again", cause.getMessage());
+        index.clear();
+        return Result.ofError(ErrorCode.UNAVAILABLE, "This gateway found a corrupt index and is rebuilding it.");
     }
 }

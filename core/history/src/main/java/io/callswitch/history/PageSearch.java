@@ -24,6 +24,9 @@ final class PageSearch extends Search<CallPage> {
     /** An event this close after another is usually in the same block. */
     private static final int MAX_SHARED_READ_DISTANCE = 32;
 
+    /** No further read starts above this. Each read that is in flight can add one block. */
+    private static final int MAX_BUFFER_BYTES = 4 << 20;
+
     private static final int TYPICAL_EVENT_BYTES = 400;
     private static final int MAX_PAGE_BYTES = 4 << 20;
     private static final long MAX_DURATION_MICROS = 2_000_000;
@@ -40,6 +43,8 @@ final class PageSearch extends Search<CallPage> {
     private final Deque<UnreadEvent> unreadEvents = new ArrayDeque<>();
 
     private int pendingReadCount;
+    private int maxReadCount = MAX_CONCURRENT_READS;
+    private long bufferBytes;
 
     private record UnreadEvent(long offset, CallMatcher matcher) {}
 
@@ -57,6 +62,11 @@ final class PageSearch extends Search<CallPage> {
     void start() {
         deadlineMicros = core.getMonotonicMicros() + MAX_DURATION_MICROS;
         findCandidates();
+    }
+
+    /** Returns the size of the events that are read and not yet decoded. */
+    long getBufferBytes() {
+        return bufferBytes;
     }
 
     private void findCandidates() {
@@ -81,8 +91,12 @@ final class PageSearch extends Search<CallPage> {
     }
 
     private void readNextEvents() {
+        // Behind a range that did not fit, the other ranges were read in vain.
+        maxReadCount = bufferBytes < MAX_BUFFER_BYTES ? maxReadCount : 1;
+        bufferBytes = 0;
         while (!unreadEvents.isEmpty() && unreadEvents.getFirst().offset() <= updater.getFloorOffset()) {
-            unreadEvents.removeFirst();
+            // The call's earlier events have expired too. Without this one, their summary would be wrong.
+            unreadEvents.removeFirst().matcher().discardEvents();
         }
         if (unreadEvents.isEmpty()) {
             collectMatches();
@@ -92,7 +106,7 @@ final class PageSearch extends Search<CallPage> {
         for (UnreadEvent event : unreadEvents) {
             boolean shares = !lastOffsetsByFirst.isEmpty()
                     && event.offset() - lastOffsetsByFirst.lastKey() <= MAX_SHARED_READ_DISTANCE;
-            if (!shares && lastOffsetsByFirst.size() == MAX_CONCURRENT_READS) {
+            if (!shares && lastOffsetsByFirst.size() == maxReadCount) {
                 break;
             }
             lastOffsetsByFirst.put(shares ? lastOffsetsByFirst.lastKey() : event.offset(), event.offset());
@@ -113,7 +127,8 @@ final class PageSearch extends Search<CallPage> {
                 (int) (lastOffset - firstOffset) * TYPICAL_EVENT_BYTES + 1,
                 batch -> {
                     batchesByFirstOffset.put(firstOffset, batch);
-                    if (batch.getLastOffset() < lastOffset) {
+                    bufferBytes += batch.countBytes();
+                    if (batch.getLastOffset() < lastOffset && bufferBytes < MAX_BUFFER_BYTES) {
                         readRange(batch.getLastOffset() + 1, lastOffset, batchesByFirstOffset);
                     } else {
                         onFinished.run();

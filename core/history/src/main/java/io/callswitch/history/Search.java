@@ -62,6 +62,10 @@ abstract class Search<T> {
                 }));
     }
 
+    final boolean isFinished() {
+        return finished;
+    }
+
     final void finishSearch(Result<T> result) {
         if (!finished) {
             finished = true;

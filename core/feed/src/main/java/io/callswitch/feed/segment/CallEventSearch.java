@@ -29,6 +29,7 @@ public final class CallEventSearch {
         boolean found = false;
         long byteCount = 0;
         long lastSequence = afterSequence;
+        long lastEntrySequence = afterSequence;
         for (BlockAddress address : findJournalBlocks(callId, afterSequence)) {
             EventBatch block = address.readBlock().sliceAfter(afterOffset);
             for (int index = 0; index < block.getEventCount(); index++) {
@@ -49,9 +50,13 @@ public final class CallEventSearch {
                 if (header.getSequence() > afterSequence) {
                     if (entries.size() == maxEvents || byteCount >= JournalPage.MAX_BYTES) {
                         return new JournalPage(
-                                List.copyOf(entries), true, lastSequence - afterSequence > entries.size(), List.of());
+                                List.copyOf(entries),
+                                true,
+                                lastEntrySequence - afterSequence > entries.size(),
+                                List.of());
                     }
                     lastSequence = header.getSequence();
+                    lastEntrySequence = lastSequence;
                     byteCount += block.getEvent(index).size();
                     entries.add(new JournalPage.Entry(
                             block.getFirstOffset() + index, Messages.copyField(block.getEvent(index))));

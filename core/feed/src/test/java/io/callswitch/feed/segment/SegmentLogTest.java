@@ -107,6 +107,17 @@ class SegmentLogTest {
     }
 
     @Test
+    void reportsNoTruncationOfAPageThatEndsBeforeASplit() {
+        String callId = script.createCall(0);
+        script.splitCall(callId);
+
+        JournalPage page = new CallEventSearch(appendScript(openLog()), 0).readJournal(callId, 0, 1);
+
+        assertThat(page.hasMore()).isTrue();
+        assertThat(page.truncated()).isFalse();
+    }
+
+    @Test
     void limitsAJournalPageByBytes() {
         Event.Builder event = Event.newBuilder()
                 .setCallId("c0-1")

@@ -1,0 +1,7 @@
+# A deleted index directory stopped the gateway
+
+- **Found by:** an independent test of recovery (a model).
+- **Symptom:** After `history/` was deleted, the next search ended the process.
+- **Cause:** Only a bad checksum started a rebuild, not a missing directory.
+- **Fix:** `NoSuchFileException` starts one too.
+- **Test:** `CallHistoryTest.rebuildsTheIndexAfterItsDirectoryIsDeleted`.
