@@ -1,5 +1,7 @@
 package io.callswitch.assembly;
 
+import io.callswitch.feed.FeedReplica;
+import io.callswitch.feed.ExpiredTime;
 import static io.callswitch.assembly.TestCluster.SECOND;
 import static io.callswitch.assembly.TestCluster.getErrorCode;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -305,7 +307,22 @@ class BackupTest {
     }
 
     @Test
-    void followsLineageWhoseJoinHadExpiredAtTheBackup() {
+    void keepsTheTimeOfTheExpiredEventsThroughARestore() {
+ setRetention(60 * SECOND);
+ traffic.createCall();
+ cluster.simulation.runFor(5 * SECOND);
+ long expiredMicros = cluster.readFeed("gateway-1").getLast().getTimeMicros();
+ cluster.simulation.runFor(70 * SECOND);
+ runBackup();
+
+ restoreCluster();
+
+ ExpiredTime restored = cluster.waitForValue(((FeedReplica) getFeed())::readExpiredTime);
+ assertThat(restored).isEqualTo(new ExpiredTime(expiredMicros, /* complete= */ true));
+}
+
+@Test
+void followsLineageWhoseJoinHadExpiredAtTheBackup() {
         setRetention(60 * SECOND);
         String firstCallId = traffic.createCall().getCallId();
         String conferenceId = addParticipant(firstCallId);

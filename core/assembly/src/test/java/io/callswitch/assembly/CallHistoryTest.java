@@ -1,5 +1,10 @@
 package io.callswitch.assembly;
 
+import io.callswitch.feed.proto.Filter;
+import io.callswitch.feed.Subscriptions;
+import io.callswitch.feed.SubscriptionKey;
+import io.callswitch.feed.Subscription;
+import io.callswitch.feed.Partitioning;
 import static io.callswitch.assembly.TestCluster.SECOND;
 import static io.callswitch.assembly.TestCluster.getErrorCode;
 import static io.callswitch.assembly.TestCluster.getValue;
@@ -336,6 +341,65 @@ class CallHistoryTest {
 
     private long getSearchBufferBytes() {
         return (long) getMachine().getProcess().getMetrics().getValue("history_search_buffer_bytes");
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {0, -600, 600})
+    void refusesATimeExactlyIfALaterEventHasExpired(long clockErrorSeconds) {
+        cluster.simulation.getMachine("switch-2").jumpWallClock(-SECOND / 5);
+        runCalls(60);
+        List<Event> events = cluster.readFeed(GATEWAY_ID);
+        int expiredCount = events.size() - 1;
+        while (events.get(expiredCount - 1).getTimeMicros()
+                <= events.get(expiredCount).getTimeMicros()) {
+            expiredCount--;
+        }
+        long highestMicros = events.stream()
+                .limit(expiredCount)
+                .mapToLong(Event::getTimeMicros)
+                .max()
+                .orElseThrow();
+        expireEventsThrough(getFeed().getFloorOffset() + expiredCount);
+        getMachine().jumpWallClock(clockErrorSeconds * SECOND);
+
+        for (Runnable fault :
+                List.<Runnable>of(() -> {}, this::restartGateway, () -> cluster.loseDisks(List.of(GATEWAY_ID)))) {
+            fault.run();
+            cluster.waitUntilServing();
+            assertThat(getErrorCode(findOffset(highestMicros - 1))).isEqualTo(ErrorCode.CURSOR_EXPIRED);
+            assertThat(getValue(findOffset(highestMicros)))
+                    .isGreaterThan(getFeed().getFloorOffset());
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {-600, 600})
+    void comparesATimeWithDeletedEventsWithoutTheLocalClock(long clockErrorSeconds) {
+        runCalls(20);
+        long highestMicros = cluster.readFeed(GATEWAY_ID).stream()
+                .mapToLong(Event::getTimeMicros)
+                .max()
+                .orElseThrow();
+        expireEventsThrough(getFeed().getEndOffset());
+        getMachine().jumpWallClock(clockErrorSeconds * SECOND);
+        cluster.loseDisks(List.of(GATEWAY_ID));
+        cluster.waitUntilServing();
+
+        assertThat(getErrorCode(findOffset(highestMicros - 1))).isEqualTo(ErrorCode.CURSOR_EXPIRED);
+        assertThat(getValue(findOffset(highestMicros))).isEqualTo(getFeed().getFloorOffset());
+    }
+
+    private void expireEventsThrough(long offset) {
+        var key = new SubscriptionKey("test", "floor");
+        Subscriptions subscriptions = getFeed().getSubscriptions();
+        cluster.<Subscription>waitForValue(
+                callback -> subscriptions.put(key, Filter.getDefaultInstance(), Partitioning.NONE, true, 1, callback));
+        cluster.<Subscription>waitForValue(callback -> subscriptions.seek(key, offset, callback));
+        var retention = ClusterSettings.DEFAULTS.withValue(ClusterSetting.EVENT_RETENTION, 60 * SECOND);
+        cluster.<Long>waitForValue(
+                callback -> cluster.getEntryNode().getController().getAdmin().changeSettings(retention, callback));
+        cluster.simulation.runFor(70 * SECOND);
+        assertThat(getFeed().getFloorOffset()).isEqualTo(offset);
     }
 
     private void runCalls(int count) {

@@ -106,7 +106,7 @@ public final class RestoredCluster {
                 FeedSettings.createDefault(),
                 offsets.history().getGenerationsList(),
                 offsets.toStored(feedSnapshot.getFloorOffset()),
-                state.getFloorLineage().getLineage(),
+                state.getFloorLineage(),
                 findFirstEdge());
         readEvents(
                 feedSnapshot.getFloorOffset(),

@@ -35,6 +35,8 @@ final class AcknowledgmentSaver {
     /** The highest of {@link #requestedOffsets} in the feed's current numbering. */
     private long throughOffset;
 
+    private boolean sentByConsumer;
+
     AcknowledgmentSaver(
             FeedClient feedClient,
             CatchUp catchUp,
@@ -49,7 +51,9 @@ final class AcknowledgmentSaver {
     }
 
     void addAcknowledgment(Acknowledgment acknowledgment) {
+        sentByConsumer |= !(acknowledgment instanceof Acknowledgment.CursorCheck);
         switch (acknowledgment) {
+            case Acknowledgment.CursorCheck _ -> {}
             case Acknowledgment.ThroughOffset through -> requestedOffsets.add(through.offset());
             case Acknowledgment.OfCalls calls ->
                 calls.sequences().forEach((callId, sequence) -> sequences.merge(callId, sequence, Math::max));
@@ -74,7 +78,7 @@ final class AcknowledgmentSaver {
             }
             throughOffset = Math.max(throughOffset, feed.translateOffset(offset));
         }
-        if (sequences.isEmpty()) {
+        if (sequences.isEmpty() && sentByConsumer) {
             feed.getSubscriptions().acknowledge(key, consumerEpoch, throughOffset, LongList.of(), onFinished);
         } else {
             // The read also brings this replica up to the events that the consumer received from another one.

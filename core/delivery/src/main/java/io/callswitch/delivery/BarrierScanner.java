@@ -71,14 +71,14 @@ final class BarrierScanner implements BacklogReader {
         resumeReading();
     }
 
-    /** Scans a page of a fan-out before it is sent, unless the scanner is behind. {@code sources} are the page's result in {@code joins}. */
-    void scanLivePage(EventPage page, LiveJoins joins, List<LiveJoins.Source> sources) {
+    /** Scans a page of a fan-out before it is sent, unless the scanner is behind. {@code successions} are the page's result in {@code joins}. */
+    void scanLivePage(EventPage page, LiveJoins joins, List<LiveJoins.Succession> successions) {
         while (!reading && !barriers.isFull() && page.containsOffset(position + 1)) {
             usesLiveJoins |= Objects.requireNonNull(matcher).matchesAll()
                     && subscription.ackedOffset() >= joins.getStartOffset()
                     && position + 1 == page.getFirstOffset();
             if (usesLiveJoins) {
-                sources.forEach(barriers::addJoinSource);
+                successions.forEach(barriers::addLiveSuccession);
                 position = page.getLastOffset();
             } else {
                 readPage(page, new ScanBudget(loop.getContext().settings(), 1));

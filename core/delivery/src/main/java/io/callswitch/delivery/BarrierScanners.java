@@ -33,9 +33,9 @@ final class BarrierScanners {
             if (joins == null || joins.getEndOffset() + 1 != page.getFirstOffset()) {
                 joins = new LiveJoins(page.getFirstOffset() - 1);
             }
-            List<LiveJoins.Source> sources = joins.addPage(page);
+            List<LiveJoins.Succession> successions = joins.addPage(page);
             for (BarrierScanner scanner : scanners.values()) {
-                scanner.scanLivePage(page, joins, sources);
+                scanner.scanLivePage(page, joins, successions);
             }
         }
     }

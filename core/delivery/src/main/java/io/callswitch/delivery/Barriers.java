@@ -10,9 +10,11 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /**
@@ -21,7 +23,8 @@ import java.util.stream.Stream;
  *
  * <p>A call's dependency is its latest matching event. Until it has one, it has the dependencies of its sources, so order passes through
  * joins that the filter omits. A matching event is a barrier while a dependency in another partition is unacknowledged.
- * It then replaces those dependencies, because it cannot be acknowledged before them. Every dependency has a lower offset than its barrier,
+ * It then replaces those dependencies, because it cannot be acknowledged before them. The call keeps those in its own partition, because
+ * an acknowledgment by call can cover its events and not theirs. Every dependency has a lower offset than its barrier,
  * so waits form no cycle. See journal/partitioned-subscriptions.md.
  */
 final class Barriers {
@@ -30,6 +33,9 @@ final class Barriers {
 
     /** At the limit on entries, every acknowledgment would otherwise cause a pass. */
     private static final long MIN_PURGE_INTERVAL_MICROS = 200_000;
+
+    /** Above this count, a call's dependencies become one for each partition, which bounds the cost of a join. */
+    private static final int MAX_EXACT_DEPENDENCY_COUNT = 16;
 
     private final Partitioning partitioning;
     private final int maxEntryCount;
@@ -43,7 +49,12 @@ final class Barriers {
     private int purgeCount;
     private long nextPurgeMicros = Long.MIN_VALUE;
 
-    private record Dependency(int partition, long offset) {}
+    /** The event at {@code offset} or, if {@code cumulative}, every event of the partition up to it. */
+    private record Dependency(int partition, long offset, boolean cumulative) {
+        Dependency(int partition, long offset) {
+            this(partition, offset, /* cumulative= */ false);
+        }
+    }
 
     private record Barrier(long offset, Dependency dependency) {}
 
@@ -108,13 +119,20 @@ final class Barriers {
             merged.add(new Dependency(selectPartition(sourceKey), lastOffsetsByCall.remove(sourceKey)));
         }
         merged.removeIf(this::isAcknowledged);
-        if (!merged.isEmpty()) {
-            List<Dependency> dependencies = List.copyOf(merged);
-            for (long targetKey : succession.targetKeys()) {
-                inheritedByCall.put(targetKey, dependencies);
-                dependencyCount += dependencies.size();
-            }
+        List<Dependency> dependencies =
+                merged.size() > MAX_EXACT_DEPENDENCY_COUNT ? combineByPartition(merged) : List.copyOf(merged);
+        for (long targetKey : succession.targetKeys()) {
+            putInherited(targetKey, dependencies);
         }
+    }
+
+    private static List<Dependency> combineByPartition(Set<Dependency> dependencies) {
+        Map<Integer, Long> offsetsByPartition = new TreeMap<>();
+        dependencies.forEach(
+                dependency -> offsetsByPartition.merge(dependency.partition(), dependency.offset(), Math::max));
+        return offsetsByPartition.entrySet().stream()
+                .map(entry -> new Dependency(entry.getKey(), entry.getValue(), /* cumulative= */ true))
+                .toList();
     }
 
     /** Adds an event that matches the filter. */
@@ -122,17 +140,25 @@ final class Barriers {
         if (lastOffsetsByCall.put(callKey, offset) != 0) {
             return;
         }
-        for (Dependency dependency : removeInherited(callKey)) {
-            addBarrier(selectPartition(callKey), offset, dependency);
+        int partition = selectPartition(callKey);
+        List<Dependency> inherited = removeInherited(callKey);
+        if (!inherited.isEmpty()) {
+            inherited.forEach(dependency -> addBarrier(partition, offset, dependency));
+            putInherited(
+                    callKey,
+                    inherited.stream()
+                            .filter(dependency -> dependency.partition() == partition)
+                            .toList());
         }
     }
 
-    /** Adds a join's dependency that was found elsewhere. {@link #addMatch} and {@link #addSuccession} must not follow. */
-    void addJoinSource(LiveJoins.Source source) {
-        addBarrier(
-                selectPartition(source.callKey()),
-                source.offset(),
-                new Dependency(selectPartition(source.sourceKey()), source.sourceOffset()));
+    /** Adds a join or split of an unfiltered subscription, which then needs no other event. A split's targets are in its source's shard. */
+    void addLiveSuccession(LiveJoins.Succession live) {
+        lastOffsetsByCall.putAll(live.lastOffsetsBySource());
+        addSuccession(live.calls());
+        if (live.calls().targetKeys().contains(live.callKey())) {
+            addMatch(live.callKey(), live.offset());
+        }
     }
 
     private void addBarrier(int partition, long offset, Dependency dependency) {
@@ -141,6 +167,13 @@ final class Barriers {
             dependencyCount++;
             PartitionState awaited = partitions.get(dependency.partition());
             awaited.awaitedOffset = Math.max(awaited.awaitedOffset, dependency.offset());
+        }
+    }
+
+    private void putInherited(long callKey, List<Dependency> dependencies) {
+        if (!dependencies.isEmpty()) {
+            inheritedByCall.put(callKey, dependencies);
+            dependencyCount += dependencies.size();
         }
     }
 
@@ -168,7 +201,10 @@ final class Barriers {
     }
 
     private boolean isAcknowledged(Dependency dependency) {
-        return partitions.get(dependency.partition()).acked.containsOffset(dependency.offset());
+        AckedOffsets acked = partitions.get(dependency.partition()).acked;
+        return dependency.cumulative()
+                ? dependency.offset() <= acked.cursor()
+                : acked.containsOffset(dependency.offset());
     }
 
     private int selectPartition(long callKey) {

@@ -6,11 +6,14 @@ import io.callswitch.feed.SubscriptionKey;
 import io.callswitch.feed.Subscriptions;
 import io.callswitch.feed.proto.ConnectionState;
 import io.callswitch.feed.proto.ConnectionStatus;
+import io.callswitch.protocol.ErrorCode;
+import io.callswitch.protocol.Problem;
 import io.callswitch.protocol.Result;
 import io.callswitch.runtime.Scheduler;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps the replicated state of this gateway's connections equal to that of its streams. Runs on the core thread. */
@@ -24,10 +27,19 @@ final class ConnectionReporter {
     /** A consumer has a backlog if it has not acknowledged the events that were sent this many reports ago. */
     private static final int BACKLOG_SAMPLE_COUNT = 4;
 
+    /** The consumers of this node's previous process have had its whole restart to reconnect elsewhere. */
+    private static final long RESTART_GRACE_MICROS = 1_000_000;
+
+    private static final Problem CONNECTION_ENDED = new Problem(
+            ErrorCode.UNAVAILABLE, "The cluster ended this connection while its gateway did not respond. Reconnect.");
+
     private final Scheduler core;
     private final Subscriptions subscriptions;
     private final Map<Long, Connection> connectionsByEpoch = new HashMap<>();
     private final SessionTimers sessionTimers = new SessionTimers();
+
+    private long firstLocalEpoch = Long.MAX_VALUE;
+    private long restartDeadlineMicros = Long.MAX_VALUE;
 
     private static final class Connection {
         final EventStream stream;
@@ -61,6 +73,7 @@ final class ConnectionReporter {
     }
 
     void addStream(long consumerEpoch, EventStream stream) {
+        firstLocalEpoch = Math.min(firstLocalEpoch, consumerEpoch);
         connectionsByEpoch.put(consumerEpoch, new Connection(stream));
     }
 
@@ -96,15 +109,35 @@ final class ConnectionReporter {
         Map<Long, SubscriptionKey> replicated = subscriptions.getLocalConnections();
         sessionTimers.retainEpochs(replicated.keySet());
         long nowMicros = core.getMonotonicMicros();
+        restartDeadlineMicros = Math.min(restartDeadlineMicros, nowMicros + RESTART_GRACE_MICROS);
+        closeEndedStreams(replicated.keySet());
         replicated.forEach((epoch, key) -> {
             Connection connection = connectionsByEpoch.get(epoch);
             if (connection != null) {
                 connection.sampleSentOffset();
                 reportStatus(key, epoch, connection);
-            } else if (sessionTimers.checkTimeout(Objects.requireNonNull(subscriptions.findLocal(key)), nowMicros)) {
+            } else if (checkTimeout(Objects.requireNonNull(subscriptions.findLocal(key)), nowMicros)) {
                 reportClosed(epoch);
             }
         });
+    }
+
+    /** The leader ends the connections of a paused gateway. Their streams must end too, or a standby would find a running consumer's partition free. */
+    private void closeEndedStreams(Set<Long> replicatedEpochs) {
+        connectionsByEpoch.forEach((epoch, connection) -> {
+            if (!replicatedEpochs.contains(epoch)) {
+                connection.stream.getScheduler().execute(() -> connection.stream.closeWithProblem(CONNECTION_ENDED));
+            }
+        });
+    }
+
+    /** A balanced consumer relies on the whole session timeout after its last acknowledgment. */
+    private boolean checkTimeout(Subscription partition, long nowMicros) {
+        return partition.consumerEpoch() < firstLocalEpoch
+                        && !Objects.requireNonNull(partition.holder().connection())
+                                .getBalanced()
+                ? nowMicros >= restartDeadlineMicros
+                : sessionTimers.checkTimeout(partition, nowMicros);
     }
 
     /** A stall counts once two consecutive samples have one, so a brief stall costs the feed no operation. */

@@ -16,6 +16,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class EventStream {
 
+    private static final long SOCKET_CHECK_DELAY_MICROS = 250_000;
+
     private final DeliveryLoop loop;
     private final DeliveryMetrics metrics;
     private final StreamRequest request;
@@ -40,6 +42,7 @@ public final class EventStream {
     private long consumerEpoch;
 
     private boolean hasSentEvent;
+    private boolean socketCheckScheduled;
 
     EventStream(DeliveryLoop loop, StreamRequest request, StreamSink sink) {
         this.loop = loop;
@@ -53,6 +56,7 @@ public final class EventStream {
 
     /** Resumes a stream whose sink has become writable. */
     public void onWritable() {
+        socketBlocked = false;
         if (state == StreamState.BLOCKED) {
             startCatchUp();
         }
@@ -131,8 +135,9 @@ public final class EventStream {
         return lastSentOffset;
     }
 
-    boolean isLive() {
-        return state == StreamState.LIVE;
+    /** Returns whether the stream is live, or is behind and waits only for this gateway. */
+    boolean isSending() {
+        return state == StreamState.LIVE || state == StreamState.CATCHING_UP;
     }
 
     boolean isStandby() {
@@ -352,6 +357,18 @@ public final class EventStream {
         heartbeatTimer.recordSend(nowMicros);
         metrics.deliveredEvents.add(eventCount);
         metrics.writes.increment();
+        scheduleSocketCheck();
+    }
+
+    /** A write can fill the socket of a subscription's stream, which becomes BLOCKED only at its next event. */
+    private void scheduleSocketCheck() {
+        if (consumerEpoch != 0 && !socketCheckScheduled) {
+            socketCheckScheduled = true;
+            getScheduler().schedule(SOCKET_CHECK_DELAY_MICROS, () -> {
+                socketCheckScheduled = false;
+                socketBlocked = !isClosed() && !sink.isWritable();
+            });
+        }
     }
 
     private void sendHeartbeat() {
@@ -366,7 +383,7 @@ public final class EventStream {
     /** A gateway may have failed between saving an acknowledgment and moving the cursor, and the consumer has no more to send. */
     private void advanceCursorIfPaused() {
         if (isAtAckLimit() && !sendsAllEvents() && request.source() instanceof StreamRequest.Durable durable) {
-            loop.acknowledge(durable.key(), new Acknowledgment.ThroughOffset(consumerEpoch, acked.cursor()), _ -> {});
+            loop.acknowledge(durable.key(), new Acknowledgment.CursorCheck(consumerEpoch), _ -> {});
         }
     }
 

@@ -5,6 +5,7 @@ import io.callswitch.feed.Subscription;
 import io.callswitch.feed.SubscriptionKey;
 import io.callswitch.feed.Subscriptions;
 import io.callswitch.protocol.ClusterView;
+import io.callswitch.protocol.ErrorCode;
 import io.callswitch.protocol.Problem;
 import io.callswitch.protocol.Result;
 import io.callswitch.runtime.Environment;
@@ -111,10 +112,24 @@ public final class Gateway {
         core.execute(() -> feed.readEndOffset(result -> {
             switch (result) {
                 case Result.Success<Long>(Long endOffset) ->
-                    feed.getSubscriptions().seek(key, earliest ? feed.getFloorOffset() : endOffset, callback);
+                    seekToRetainedOffset(key, earliest ? 0 : endOffset, callback);
                 case Result.Failure<Long>(Problem problem) -> callback.accept(new Result.Failure<>(problem));
             }
         }));
+    }
+
+    /** Seeks to {@code minOffset} or the retention floor, whichever is higher, also if the floor rises before the seek is applied. */
+    private void seekToRetainedOffset(SubscriptionKey key, long minOffset, Consumer<Result<Subscription>> callback) {
+        long offset = Math.max(minOffset, feed.getFloorOffset());
+        feed.getSubscriptions().seek(key, offset, result -> {
+            if (result instanceof Result.Failure<Subscription>(Problem problem)
+                    && problem.code() == ErrorCode.CURSOR_EXPIRED
+                    && offset < feed.getFloorOffset()) {
+                seekToRetainedOffset(key, minOffset, callback);
+            } else {
+                callback.accept(result);
+            }
+        });
     }
 
     /** While {@code draining}, closes every stream within a second and refuses new ones. Must be called on the core thread. */

@@ -1,12 +1,13 @@
 package io.callswitch.delivery;
 
+import it.unimi.dsi.fastutil.longs.Long2LongArrayMap;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Finds the last offset of each source of a loop's live joins. With no filter that offset is the join's only dependency, so all unfiltered
+ * Finds the last offset of each source of a loop's live joins and splits. With no filter {@link Barriers} needs no other event, so all unfiltered
  * causal subscriptions share this work, and their own cost follows joins instead of events.
  */
 final class LiveJoins {
@@ -14,8 +15,8 @@ final class LiveJoins {
     private final long startOffset;
     private long endOffset;
 
-    /** One source of the join at {@code offset}. {@code sourceOffset} is 0 if the source has no event after the start offset. */
-    record Source(long offset, long callKey, long sourceKey, long sourceOffset) {}
+    /** The join or split at {@code offset}, which is an event of {@code callKey}. A source with no event after the start offset has the last offset 0. */
+    record Succession(long offset, long callKey, PageCalls.Succession calls, Long2LongMap lastOffsetsBySource) {}
 
     LiveJoins(long startOffset) {
         this.startOffset = startOffset;
@@ -31,22 +32,23 @@ final class LiveJoins {
     }
 
     /** Adds the page that follows the end offset. */
-    List<Source> addPage(EventPage page) {
-        List<Source> sources = new ArrayList<>(0);
+    List<Succession> addPage(EventPage page) {
+        List<Succession> successions = new ArrayList<>(0);
         PageCalls calls = page.getCalls();
         for (int index = 0; index < page.getEventCount(); index++) {
             long callKey = calls.getCallKey(index);
             lastOffsetsByCall.put(callKey, ++endOffset);
             PageCalls.Succession succession = calls.findSuccession(index);
             if (succession != null) {
+                Long2LongMap lastOffsetsBySource = new Long2LongArrayMap();
                 for (long sourceKey : succession.sourceKeys()) {
-                    long sourceOffset = lastOffsetsByCall.remove(sourceKey);
-                    if (sourceKey != callKey) {
-                        sources.add(new Source(endOffset, callKey, sourceKey, sourceOffset));
-                    }
+                    lastOffsetsBySource.put(sourceKey, lastOffsetsByCall.remove(sourceKey));
+                }
+                if (!succession.targetKeys().isEmpty()) {
+                    successions.add(new Succession(endOffset, callKey, succession, lastOffsetsBySource));
                 }
             }
         }
-        return sources;
+        return successions;
     }
 }

@@ -12,10 +12,7 @@ import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Queue;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -48,7 +45,7 @@ final class PageLoader {
     /** The readers whose next page is not loaded. An application's turn ends when it starts a read. */
     private final FairQueue<BacklogReader> waitingReaders = new FairQueue<>();
 
-    private final Map<String, BacklogReader> priorityReadersByApplication = new HashMap<>();
+    private final List<BacklogReader> priorityReaders = new ArrayList<>();
 
     /** The pages that are being read or prepared, for the priority readers and for the others. */
     private final Lane priorityLane = new Lane(/* hasPriority= */ true);
@@ -119,19 +116,34 @@ final class PageLoader {
     }
 
     /**
-     * Selects each application's reader whose scan to the live offset finishes the most readers soonest, since it takes along those that
-     * it reaches. The count is squared, so that evenly spread readers share one scan from the oldest position.
+     * Selects one reader for all applications, because several would advance equally and never share a scan. If its application
+     * has most of the readers, the other applications get one too, so that they do not wait for its replay.
      */
     void selectPriorityReaders(List<BacklogReader> readyReaders) {
         clearRequestedPositions();
-        priorityReadersByApplication.clear();
-        Stream.concat(readyReaders.stream(), waitingReaders.copyElements().stream())
+        priorityReaders.clear();
+        List<BacklogReader> readers = Stream.concat(readyReaders.stream(), waitingReaders.copyElements().stream())
                 .sorted(Comparator.comparingLong(BacklogReader::getPosition))
-                .collect(Collectors.groupingBy(BacklogReader::getApplication, LinkedHashMap::new, Collectors.toList()))
-                .forEach(this::selectPriorityReader);
+                .toList();
+        if (readers.isEmpty()) {
+            return;
+        }
+        BacklogReader best = findBestReader(readers);
+        priorityReaders.add(best);
+        List<BacklogReader> others = readers.stream()
+                .filter(reader -> !reader.getApplication().equals(best.getApplication()))
+                .toList();
+        if (!others.isEmpty() && 2 * others.size() < readers.size()) {
+            priorityReaders.add(findBestReader(others));
+        }
     }
 
-    private void selectPriorityReader(String application, List<BacklogReader> readers) {
+    /**
+     * Returns the reader whose scan to the live offset finishes the most {@code readers} soonest, since it takes along those that
+     * it reaches. The count is squared, so that evenly spread readers share one scan from the oldest position.
+     */
+    private BacklogReader findBestReader(List<BacklogReader> readers) {
+        BacklogReader best = readers.getFirst();
         double bestScore = 0;
         for (int index = 0; index < readers.size(); index++) {
             double count = readers.size() - index;
@@ -142,9 +154,10 @@ final class PageLoader {
                             fanOut.getOffset() - readers.get(index).getPosition());
             if (score > bestScore) {
                 bestScore = score;
-                priorityReadersByApplication.put(application, readers.get(index));
+                best = readers.get(index);
             }
         }
+        return best;
     }
 
     /**
@@ -152,8 +165,8 @@ final class PageLoader {
      * would all read more slowly than the feed grows, and none would ever leave.
      */
     void requestPages(BacklogReader reader) {
-        BacklogReader priorityReader = priorityReadersByApplication.get(reader.getApplication());
-        Lane lane = priorityReader != null && reader.getPosition() == priorityReader.getPosition()
+        Lane lane = priorityReaders.stream()
+                        .anyMatch(priorityReader -> priorityReader.getPosition() == reader.getPosition())
                 ? priorityLane
                 : sharedLane;
         if (!lane.hasCapacity() || !lane.requestedPositions.add(reader.getPosition())) {

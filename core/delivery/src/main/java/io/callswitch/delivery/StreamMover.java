@@ -58,6 +58,7 @@ final class StreamMover {
                         stream, stream.getCost().sampleCost(stream.getScannedOffset(), feedEventsPerSecond)))
                 .toList();
         totalCost = samples.stream().mapToLong(Candidate::cost).sum();
-        candidates = samples.stream().filter(sample -> sample.stream().isLive()).toList();
+        candidates =
+                samples.stream().filter(sample -> sample.stream().isSending()).toList();
     }
 }

@@ -18,8 +18,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The steps between a stream's request and its {@code ready} message. An {@code after_offset} that may be invalid is
- * checked before the connect, so that a rejected request does not supersede the running consumer. Every offset is also
- * checked after the connect, because the previous consumer can acknowledge until then.
+ * checked before the connect, so that a rejected request does not supersede the running consumer. That consumer can acknowledge
+ * until the connect, which therefore fails if the cursor has passed the checked offset. Before format 3, only a check after the connect finds that.
  */
 final class StreamOpener {
     private final DeliveryLoop loop;
@@ -192,8 +192,10 @@ final class StreamOpener {
         if (view.connected()) {
             startStream(view.subscription().filter(), epoch, afterOffset);
         } else if (!stream.isClosed()) {
+            long maxCursor =
+                    view.bounds().requestedOffset().isPresent() && !stream.isStandby() ? afterOffset : Long.MAX_VALUE;
             this.<SubscriptionView>callFeed(
-                    (feed, callback) -> connectOrWait(feed, durable, epoch, callback),
+                    (feed, callback) -> connectOrWait(feed, durable, epoch, maxCursor, callback),
                     connected -> checkCursor(durable, connected));
         }
     }
@@ -291,8 +293,12 @@ final class StreamOpener {
 
     /** A standby that loses the race for a free partition waits again. */
     private void connectOrWait(
-            Feed feed, StreamRequest.Durable durable, long expectedEpoch, Consumer<Result<SubscriptionView>> callback) {
-        connectAtEpoch(feed, durable, expectedEpoch, result -> {
+            Feed feed,
+            StreamRequest.Durable durable,
+            long expectedEpoch,
+            long maxCursor,
+            Consumer<Result<SubscriptionView>> callback) {
+        connectAtEpoch(feed, durable, expectedEpoch, maxCursor, result -> {
             if (durable.consumer().standby()
                     && result instanceof Result.Failure<SubscriptionView>
                     && hasOtherEpoch(feed, durable.key(), expectedEpoch)) {
@@ -308,11 +314,24 @@ final class StreamOpener {
         if (local != null
                 && isOffsetValidLocally(feed, local)
                 && findResumeRefusal(durable.consumer(), local) == null) {
-            connectAtEpoch(feed, durable, local.consumerEpoch(), callback);
-            return;
+            connectAtEpoch(
+                    feed, durable, local.consumerEpoch(), request.afterOffset().orElse(Long.MAX_VALUE), callback);
+        } else {
+            readSubscription(
+                    feed,
+                    durable,
+                    local == null ? OptionalLong.empty() : OptionalLong.of(local.consumerEpoch()),
+                    callback);
         }
+    }
+
+    private void readSubscription(
+            Feed feed,
+            StreamRequest.Durable durable,
+            OptionalLong expectedEpoch,
+            Consumer<Result<SubscriptionView>> callback) {
         feed.getSubscriptions().get(durable.key(), result -> {
-            if (local != null && hasOtherEpoch(feed, durable.key(), local.consumerEpoch())) {
+            if (expectedEpoch.isPresent() && hasOtherEpoch(feed, durable.key(), expectedEpoch.getAsLong())) {
                 callback.accept(createEpochRefusal());
             } else {
                 callback.accept(result.map(subscription -> new SubscriptionView(subscription, getBounds(feed), false)));
@@ -327,17 +346,28 @@ final class StreamOpener {
     }
 
     private void connectAtEpoch(
-            Feed feed, StreamRequest.Durable durable, long expectedEpoch, Consumer<Result<SubscriptionView>> callback) {
+            Feed feed,
+            StreamRequest.Durable durable,
+            long expectedEpoch,
+            long maxCursor,
+            Consumer<Result<SubscriptionView>> callback) {
         if (hasOtherEpoch(feed, durable.key(), expectedEpoch)) {
             callback.accept(createEpochRefusal());
             return;
         }
-        feed.getSubscriptions().connect(durable.key(), durable.consumer(), () -> !sink.isConnected(), result -> {
-            callback.accept(result.map(subscription -> new SubscriptionView(subscription, getBounds(feed), true)));
-            if (result instanceof Result.Success<Subscription>(Subscription subscription)) {
-                registry.addStream(subscription, stream);
-            }
-        });
+        feed.getSubscriptions()
+                .connect(durable.key(), durable.consumer(), maxCursor, () -> !sink.isConnected(), result -> {
+                    if (result instanceof Result.Failure<Subscription>(Problem problem)
+                            && problem.code() == ErrorCode.CURSOR_CONFLICT) {
+                        readSubscription(feed, durable, OptionalLong.of(expectedEpoch), callback);
+                        return;
+                    }
+                    callback.accept(
+                            result.map(subscription -> new SubscriptionView(subscription, getBounds(feed), true)));
+                    if (result instanceof Result.Success<Subscription>(Subscription subscription)) {
+                        registry.addStream(subscription, stream);
+                    }
+                });
     }
 
     private static boolean hasOtherEpoch(Feed feed, SubscriptionKey key, long expectedEpoch) {

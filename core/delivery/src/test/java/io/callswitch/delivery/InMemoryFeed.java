@@ -48,6 +48,7 @@ final class InMemoryFeed implements Feed, Subscriptions {
     final List<Event> events = new ArrayList<>();
     final List<LiveCall> liveCalls = new ArrayList<>();
     long floorOffset;
+    boolean readsStalled;
     int maxAckedOffsets = Integer.MAX_VALUE;
 
     private final Scheduler core;
@@ -121,6 +122,9 @@ final class InMemoryFeed implements Feed, Subscriptions {
 
     @Override
     public void readEvents(long afterOffset, int maxBytes, Consumer<Result<EventBatch>> callback) {
+        if (readsStalled) {
+            return;
+        }
         completeLater(callback, () -> {
             if (afterOffset < floorOffset) {
                 return Result.ofError(ErrorCode.CURSOR_EXPIRED, "Below the floor");
@@ -225,13 +229,15 @@ final class InMemoryFeed implements Feed, Subscriptions {
     public void connect(
             SubscriptionKey key,
             ConsumerIdentity consumer,
+            long maxCursor,
             BooleanSupplier isClosed,
             Consumer<Result<Subscription>> callback) {
         if (isClosed.getAsBoolean()) {
             callback.accept(Result.ofError(ErrorCode.UNAVAILABLE, "The socket has closed"));
             return;
         }
-        var connect = Operations.createConnect(consumer, NODE_ID, table.getConsumerEpoch(key));
+        var connect = Operations.createConnect(consumer, NODE_ID, table.getConsumerEpoch(key))
+                .setMaxAckedOffset(maxCursor);
         submitOperation(key, Operation.newBuilder().setConnect(connect), callback);
     }
 

@@ -297,6 +297,21 @@ class LoadTest {
         assertThat(node.getMetric("cached_bytes")).isZero();
     }
 
+    @Test
+    void readsABacklogForManyApplicationsAboutAsOftenAsForOne() {
+        assertThat(countPageReads(SETTINGS.maxStartingStreams())).isLessThan(1.5 * countPageReads(1));
+    }
+
+    private double countPageReads(int applicationCount) {
+        node = new TestGateway(1, SETTINGS);
+        node.publishEvents("support", 60_000);
+        for (int index = 0; index < SETTINGS.maxStartingStreams(); index++) {
+            startReplay("application-" + index % applicationCount, index * 1800L);
+        }
+        node.runUntil(() -> node.getMetric("live_streams") == SETTINGS.maxStartingStreams());
+        return node.getMetric("page_reads");
+    }
+
     private List<RecordingSink> startStreams(int count, Filter filter, long bufferCapacity) {
         var request = new StreamRequest(new StreamRequest.Ephemeral(filter), OptionalLong.of(0));
         return IntStream.range(0, count)

@@ -15,11 +15,13 @@ import io.callswitch.protocol.ErrorCode;
 import io.callswitch.protocol.Result;
 import io.callswitch.protocol.proto.Event;
 import io.callswitch.protocol.proto.RelatedCall;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The call {@code cK-N} is in partition K. */
@@ -28,7 +30,7 @@ class PartitionedStreamTest {
     private static final Partitioning CALL_ORDER = new Partitioning(3, /* causal= */ false);
     private static final Filter HOLDS = Filter.newBuilder().addTypes("leg.held").build();
 
-    private final TestGateway node = new TestGateway();
+    private TestGateway node = new TestGateway();
 
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
@@ -170,6 +172,51 @@ class PartitionedStreamTest {
                 .extracting("problem.code")
                 .isEqualTo(ErrorCode.INVALID_REQUEST);
         assertThat(running.hasEnded()).isFalse();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, true", "true, false", "false, true", "false, false"})
+    void holdsAJoinForAnAncestorWhoseDescendantIsAcknowledgedByCall(boolean live, boolean filtered) {
+        node.createSubscription(filtered ? HOLDS : ALL, CAUSAL);
+        List<RecordingSink> streams = live ? connectAll() : List.of();
+        node.publishEvents("c0-1", 1);
+        publishJoin("c0-1", "c0-2", "c0-3");
+        publishEvent(TestEvents.createSplit(createCall("c0-3"), 2, createCall("c0-4"), createCall("c0-5")));
+        node.publishEvents("c0-4", 1);
+        publishJoin("c1-1", "c0-4", "c1-2");
+        node.publishEvents("c1-2", 1);
+        streams = live ? streams : connectAll();
+
+        acknowledgeCalls(streams.getFirst(), Map.of("c0-3", 2L, "c0-4", 1L));
+        assertThat(streams.get(1).offsets).isEmpty();
+
+        acknowledgeCalls(streams.getFirst(), Map.of("c0-1", 1L));
+        assertThat(streams.get(1).offsets).endsWith(6L);
+    }
+
+    @Test
+    void holdsAJoinForTheOldestOfManyUnacknowledgedAncestors() {
+        node = new TestGateway(1, DeliverySettings.createDefault());
+        node.createSubscription(ALL, CAUSAL);
+        List<RecordingSink> streams = connectAll();
+        node.publishEvents("c0-1", 1);
+        Map<String, Long> descendants = new HashMap<>();
+        for (int number = 2; number <= 100; number++) {
+            publishJoin("c0-" + (number - 1), "c0-a" + number, "c0-" + number);
+            descendants.put("c0-" + number, 1L);
+        }
+        publishJoin("c1-1", "c0-100", "c1-2");
+
+        acknowledgeCalls(streams.getFirst(), descendants);
+        assertThat(streams.get(1).offsets).isEmpty();
+
+        acknowledgeCalls(streams.getFirst(), Map.of("c0-1", 1L));
+        assertThat(streams.get(1).offsets).containsExactly(101L);
+    }
+
+    private void acknowledgeCalls(RecordingSink stream, Map<String, Long> sequences) {
+        assertThat(node.acknowledge(KEY.withPartition(0), new Acknowledgment.OfCalls(stream.consumerEpoch, sequences)))
+                .isInstanceOf(Result.Success.class);
     }
 
     private RecordingSink connect(int partition) {

@@ -9,11 +9,16 @@ import io.callswitch.feed.ConsumerIdentity;
 import io.callswitch.feed.Partitioning;
 import io.callswitch.feed.SubscriptionKey;
 import io.callswitch.feed.Subscriptions;
+import io.callswitch.feed.proto.Operation;
+import io.callswitch.feed.subscription.Operations;
 import io.callswitch.protocol.ErrorCode;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class StandbyTest {
     private final TestGateway node = new TestGateway();
@@ -175,6 +180,66 @@ class StandbyTest {
         assertThat(node.feed.findLocal(KEY).holder().connection()).isNotNull();
         node.simulation.runFor(3 * SECOND_MICROS);
         assertThat(node.feed.findLocal(KEY).holder().connection()).isNull();
+    }
+
+    @Test
+    void takesThePartitionOfAFrozenConsumerAtTheLimitOfAcknowledgmentsAboveTheCursor() {
+        long limit = DeliverySettings.createSmall().pauseAckedOffsets();
+        node.createSubscription(
+                TestGateway.SALES.toBuilder().addQueues("support").build());
+        RecordingSink frozen = connectBalanced("frozen", 0, /* standby= */ true);
+        node.publishEvents("support", 1);
+        node.publishEvents("sales", (int) limit);
+        node.acknowledge(new Acknowledgment.OfCalls(frozen.consumerEpoch, Map.of("sales", limit)));
+        long lastAckMicros = node.feed.findLocal(KEY).holder().lastAckMicros();
+        RecordingSink standby = connectBalanced("standby", 0, /* standby= */ true);
+
+        node.simulation.runFor(Subscriptions.SESSION_TIMEOUT_MICROS + SECOND_MICROS);
+
+        assertThat(standby.ready).isTrue();
+        assertThat(node.feed.findLocal(KEY).holder().lastAckMicros()).isEqualTo(lastAckMicros);
+    }
+
+    @Test
+    void closesAStreamWhoseConnectionTheLeaderHasEnded() {
+        node.createSubscription(ALL);
+        RecordingSink active = node.connectConsumer();
+
+        node.runOnCore(() -> node.feed.reportConnection(KEY, active.consumerEpoch, null, _ -> {}));
+        node.simulation.runFor(SECOND_MICROS);
+
+        assertThat(active.closingProblem).extracting("code").isEqualTo(ErrorCode.UNAVAILABLE);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void startsNoSessionTimeoutForAnUnbalancedConnectionOfThePreviousProcess(boolean balanced) {
+        node.createSubscription(ALL);
+        var previous = new ConsumerIdentity("previous", 0, "", /* standby= */ true, balanced);
+        node.runOnCore(() -> node.feed.applyOperation(
+                KEY, Operation.newBuilder().setConnect(Operations.createConnect(previous, "gateway-1", 0))));
+
+        node.simulation.runFor(2 * SECOND_MICROS);
+
+        assertThat(node.feed.findLocal(KEY).holder().connection() != null).isEqualTo(balanced);
+    }
+
+    @Test
+    void reportsTheFullSocketOfALiveStreamThatHasNoFurtherEvent() {
+        node.createSubscription(ALL);
+        RecordingSink slow = node.startStream(
+                new StreamRequest(new StreamRequest.Durable(KEY, "", 0), OptionalLong.empty(), 60 * SECOND_MICROS), 1);
+        node.runBriefly();
+        node.publishEvents("sales", 1);
+
+        node.simulation.runFor(2 * SECOND_MICROS);
+        assertThat(node.feed.findLocal(KEY).holder().connection().getStatus().getSocketBlocked())
+                .isTrue();
+
+        slow.drainBuffer(Long.MAX_VALUE);
+        node.simulation.runFor(2 * SECOND_MICROS);
+        assertThat(node.feed.findLocal(KEY).holder().connection().getStatus().getSocketBlocked())
+                .isFalse();
     }
 
     private void assertTakeoverAfterLastAcknowledgment(RecordingSink active) {

@@ -120,6 +120,18 @@ class StreamBalancerTest implements ClusterView {
         assertThat(pinned.sink.position).isEqualTo(3 * position);
     }
 
+    @Test
+    void movesStreamsThatNeverCatchUp() {
+        runSeconds(300);
+        gateways.getFirst().feed.readsStalled = true;
+        addClients(/* failsOver= */ true);
+
+        runSeconds(10);
+
+        assertThat(gateways.getFirst().getMetric("live_streams")).isZero();
+        assertThat(clients).filteredOn(client -> client.gatewayIndex != 0).hasSizeGreaterThan(clients.size() / 10);
+    }
+
     private void addClients(boolean failsOver) {
         for (int index = 0; index < 120; index++) {
             Filter filter =

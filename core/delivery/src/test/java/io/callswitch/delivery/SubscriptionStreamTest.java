@@ -212,4 +212,36 @@ class SubscriptionStreamTest {
 
         assertThat(sink.offsets).containsExactly(lastOffset + 1);
     }
+
+    @ParameterizedTest
+    @CsvSource({"sales, true", "support, false"})
+    void supersedesTheConsumerOnlyIfItsConcurrentAcknowledgmentLeavesTheOffsetValid(String queue, boolean conflicts) {
+        node.createSubscription(SALES);
+        node.publishEvents(queue, 5);
+        RecordingSink running = node.connectConsumer();
+        var acknowledge = Operation.Acknowledge.newBuilder()
+                .setConsumerEpoch(running.consumerEpoch)
+                .setThroughOffset(4);
+        node.feed.commitWithoutApplying(
+                () -> node.feed.applyOperation(KEY, Operation.newBuilder().setAcknowledge(acknowledge)));
+
+        RecordingSink second = node.connectConsumer(0);
+
+        assertThat(second.ready).isEqualTo(!conflicts);
+        assertThat(running.hasEnded()).isEqualTo(!conflicts);
+    }
+
+    @Test
+    void seeksToTheEarliestEventWhileRetentionAdvances() {
+        node.createSubscription(ALL);
+        node.publishEvents("sales", 5);
+        // The first entry precedes the read of the end offset, and the second precedes the seek.
+        node.feed.commitWithoutApplying(
+                () -> node.submitToCore(() -> node.feed.commitWithoutApplying(() -> node.feed.floorOffset = 2)));
+
+        Result<Subscription> result =
+                node.waitForResult(callback -> node.gateway.seekToBoundary(KEY, /* earliest= */ true, callback));
+
+        assertThat(result.map(Subscription::ackedOffset)).isEqualTo(Result.of(2L));
+    }
 }

@@ -5,6 +5,7 @@ import com.google.protobuf.UnsafeByteOperations;
 import io.callswitch.feed.codec.EventHeader;
 import io.callswitch.feed.proto.EventBlock;
 import io.callswitch.protocol.EventBlockBuilder;
+import io.callswitch.protocol.proto.Event;
 import io.callswitch.protocol.wire.Wire;
 import io.callswitch.protocol.wire.WireMessage;
 import java.util.List;
@@ -95,6 +96,17 @@ public final class EventBatch {
     /** Returns a view of the event at {@code index}, whose highest readable field is {@code lastField}. */
     public WireMessage wrapEvent(int index, int lastField) {
         return new WireMessage(array, getStart(index), getPrefixPosition(index + 1), lastField);
+    }
+
+    /** Returns the highest time of any event, or 0 if there is none. */
+    public long findMaxTimeMicros() {
+        long maxMicros = 0;
+        for (int index = 0; index < eventCount; index++) {
+            maxMicros = Math.max(
+                    maxMicros,
+                    wrapEvent(index, Event.TIME_MICROS_FIELD_NUMBER).getLong(Event.TIME_MICROS_FIELD_NUMBER));
+        }
+        return maxMicros;
     }
 
     public EventHeader readHeader(int index) {

@@ -100,7 +100,7 @@ public final class FeedReplica implements Feed {
             runIfLeader(FeedLeader::enforceRetention);
             subscriptions.disconnectFailedGateways(nodeId -> machine.getLeader() != null
                     && !nodeId.equals(environment.nodeId())
-                    && !replication.isReachable(nodeId));
+                    && (!replication.isReachable(nodeId) || space.isUnavailable(nodeId)));
         });
     }
 
@@ -214,8 +214,29 @@ public final class FeedReplica implements Feed {
 
     /** Reads the joins and splits of the segment that holds the first retained event, for a backup. */
     public void readFloorLineage(Consumer<Result<SegmentLineage>> callback) {
+        readExpiredTime(result -> {
+            switch (result) {
+                case Result.Success<ExpiredTime>(var time) ->
+                    store.readLineage(
+                            getOffsets().toStored(getFloorOffset()),
+                            read -> callback.accept(read.map(lineage -> lineage.toBuilder()
+                                    .setMaxTimeMicros(time.complete() ? time.maxMicros() : 0)
+                                    .build())));
+                case Result.Failure<ExpiredTime>(var problem) -> callback.accept(new Result.Failure<>(problem));
+            }
+        });
+    }
+
+    /** Reads the highest time of the events that have expired by now. */
+    public void readExpiredTime(Consumer<Result<ExpiredTime>> callback) {
         if (availability.admitRequest(callback)) {
-            store.readLineage(getOffsets().toStored(getFloorOffset()), callback);
+            store.scanExpiredTimes(getOffsets().toStored(getFloorOffset()), result -> {
+                if (result instanceof Result.Success<Optional<ExpiredTime>>(var time) && time.isEmpty()) {
+                    readExpiredTime(callback);
+                } else {
+                    callback.accept(result.map(Optional::orElseThrow));
+                }
+            });
         }
     }
 
@@ -224,9 +245,9 @@ public final class FeedReplica implements Feed {
         return machine.getState().captureSnapshot();
     }
 
-    /** Returns a lower bound of the age of every expired event. */
-    public long getMinExpiredAgeMicros() {
-        return machine.getState().getMinExpiredAgeMicros();
+    /** Estimates the time of the last expired event from its age, for an {@link ExpiredTime} that is not complete. */
+    public long estimateExpiredTimeMicros() {
+        return replication.getClusterTimeMicros() - machine.getState().getMinExpiredAgeMicros();
     }
 
     public OffsetMap getOffsets() {
@@ -262,7 +283,8 @@ public final class FeedReplica implements Feed {
     private void updateStatus() {
         ReplicatedLog log = machine.getLog();
         if (log != null) {
-            space.onTick(log);
+            space.onTick(
+                    log, !isAvailable() && environment.network().getFormats().canWriteFormat3());
             if (log.isIsolated()) {
                 availability.reset();
             }

@@ -60,8 +60,13 @@ final class FeedSpace {
         return majorityLow || budget.isExhausted();
     }
 
-    void onTick(ReplicatedLog log) {
-        sendReportIfDue(log);
+    /** Returns whether {@code nodeId} has reported to this leader that it serves no consumer, as with a full disk. */
+    boolean isUnavailable(String nodeId) {
+        return getReport(nodeId).getUnavailable();
+    }
+
+    void onTick(ReplicatedLog log, boolean reportsUnavailable) {
+        sendReportIfDue(log, reportsUnavailable);
         majorityLow = false;
         if (log.isLeader() || (leaderId == null && budget.isExhausted())) {
             evaluateVoters(log);
@@ -94,7 +99,7 @@ final class FeedSpace {
         }
     }
 
-    private void sendReportIfDue(ReplicatedLog log) {
+    private void sendReportIfDue(ReplicatedLog log, boolean unavailable) {
         String currentLeaderId = replication.getLeaderId(Groups.FEED);
         if (!Objects.equals(currentLeaderId, leaderId)) {
             leaderId = currentLeaderId;
@@ -105,6 +110,7 @@ final class FeedSpace {
         SpaceReport report = SpaceReport.newBuilder()
                 .setTotalBytes(budget.getTotalBytes())
                 .setLow(budget.isLow())
+                .setUnavailable(unavailable)
                 .build();
         if (++ticksSinceReport >= TICKS_PER_REPORT || !report.equals(sentReport)) {
             ticksSinceReport = 0;

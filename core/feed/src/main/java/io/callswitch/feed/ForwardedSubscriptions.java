@@ -138,6 +138,7 @@ final class ForwardedSubscriptions implements Subscriptions {
     public void connect(
             SubscriptionKey key,
             ConsumerIdentity consumer,
+            long maxCursor,
             BooleanSupplier isClosed,
             Consumer<Result<Subscription>> callback) {
         if (consumer.instanceId().length() > MAX_NAME_LENGTH) {
@@ -152,7 +153,9 @@ final class ForwardedSubscriptions implements Subscriptions {
                 environment.nodeId(),
                 state.get().getSubscriptionTable().getConsumerEpoch(key));
         if (environment.network().getFormats().canWriteFormat3()) {
-            connect.setResumedEpoch(consumer.resumedEpoch());
+            connect.setResumedEpoch(consumer.resumedEpoch())
+                    .setMaxAckedOffset(maxCursor)
+                    .setAdmitsHolder(true);
         }
         submitUnlessCancelled(createOperation(key).setConnect(connect).build(), isClosed, callback);
     }

@@ -56,12 +56,7 @@ class SubscriptionsTest {
 
     @Test
     void refusesToResumeAConnectionOfADeletedSubscription() {
-        cluster.getMachine(voter.nodeId())
-                .getProcess()
-                .getEnvironment()
-                .network()
-                .getFormats()
-                .raiseActiveFormat(3);
+        activateFormat3();
         cluster.awaitValue(voter.put());
         long epoch = cluster.awaitValue(voter.connect("first", 1)).consumerEpoch();
         cluster.awaitValue(voter.delete());
@@ -266,7 +261,7 @@ class SubscriptionsTest {
         long epoch = cluster.awaitValue(voter.connect("instance-1", 2)).consumerEpoch();
         assertThat(cluster.awaitError(voter.connect("instance-1", 1))).isEqualTo(ErrorCode.UNAVAILABLE);
         assertThat(cluster.<Subscription>awaitError(callback -> voter.getSubscriptions()
-                        .connect(voter.key(), new ConsumerIdentity("", 0), () -> true, callback)))
+                        .connect(voter.key(), new ConsumerIdentity("", 0), Long.MAX_VALUE, () -> true, callback)))
                 .isEqualTo(ErrorCode.UNAVAILABLE);
         assertThat(cluster.awaitValue(learner.get()).consumerEpoch()).isEqualTo(epoch);
     }
@@ -345,6 +340,57 @@ class SubscriptionsTest {
         assertThat(cluster.awaitValue(learner.acknowledge(epoch, cluster.appliedEvents.size()))
                         .lagMicros())
                 .isZero();
+    }
+
+    @Test
+    void acceptsTheReconnectOfAnInstanceThatTookTheSubscriptionAgainAfterASeek() {
+        activateFormat3();
+        cluster.awaitValue(voter.put());
+        cluster.awaitValue(voter.connect("a", 1));
+        cluster.awaitValue(voter.seek(0));
+        cluster.awaitValue(voter.connect(new ConsumerIdentity("a", 2, "", /* standby= */ true, /* balanced= */ false)));
+
+        assertThat(cluster.awaitValue(learner.connect("a", 3)).holder().attempt())
+                .isEqualTo(3);
+    }
+
+    @Test
+    void endsTheConnectionsOfAReachableGatewayWithAFullDisk() {
+        activateFormat3();
+        learner.openConnection();
+        var disk = cluster.getMachine(learner.nodeId()).getDisk();
+        disk.setTotalBytes(800_000);
+        disk.setCapacityBytes(disk.getUsedBytes() + 30_000);
+        cluster.runUntil(() -> !cluster.getFeed(learner.nodeId()).isAvailable());
+
+        cluster.simulation.runFor(Subscriptions.SESSION_TIMEOUT_MICROS - 1_000_000);
+        assertThat(cluster.awaitValue(voter.get()).holder().connection()).isNotNull();
+        cluster.simulation.runFor(3_000_000);
+        assertThat(cluster.awaitValue(voter.get()).holder().connection()).isNull();
+    }
+
+    @Test
+    void refusesAConnectAboveItsMaxCursorWithNoEffect() {
+        activateFormat3();
+        cluster.publishRandomActions(10);
+        long epoch = voter.openConnection();
+        cluster.awaitValue(voter.acknowledge(epoch, 2));
+
+        assertThat(cluster.<Subscription>awaitError(callback -> voter.getSubscriptions()
+                        .connect(voter.key(), new ConsumerIdentity("", 0), 1, () -> false, callback)))
+                .isEqualTo(ErrorCode.CURSOR_CONFLICT);
+        assertThat(cluster.awaitValue(voter.get()).consumerEpoch()).isEqualTo(epoch);
+    }
+
+    private void activateFormat3() {
+        for (String nodeId : cluster.nodes.getNodeIds()) {
+            cluster.getMachine(nodeId)
+                    .getProcess()
+                    .getEnvironment()
+                    .network()
+                    .getFormats()
+                    .raiseActiveFormat(3);
+        }
     }
 
     private SubscriptionClient createClient(String application, String name) {

@@ -73,7 +73,7 @@ abstract class Search<T> {
         }
     }
 
-    private <V> void continueSearch(Result<V> result, Consumer<V> onSuccess) {
+    final <V> void continueSearch(Result<V> result, Consumer<V> onSuccess) {
         if (!offsets.equals(feed.getOffsets())) {
             finishSearch(Result.ofError(ErrorCode.UNAVAILABLE, "A recovery changed the offsets during the search."));
         } else if (!finished) {

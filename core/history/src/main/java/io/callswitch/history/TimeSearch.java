@@ -1,6 +1,7 @@
 package io.callswitch.history;
 
 import io.callswitch.feed.EventBatch;
+import io.callswitch.feed.ExpiredTime;
 import io.callswitch.feed.FeedReplica;
 import io.callswitch.protocol.ErrorCode;
 import io.callswitch.protocol.Result;
@@ -58,12 +59,18 @@ final class TimeSearch extends Search<Long> {
                 .count();
     }
 
-    /** If no retained event precedes the time, only the age of the expired ones shows whether they all do. */
+    /** Times do not ascend with offsets, so an expired event can be later than the retained ones before {@code offset}. */
     private void finishAt(long offset) {
+        feed.readExpiredTime(result -> continueSearch(result, expiredTime -> finishUnlessExpired(offset, expiredTime)));
+    }
+
+    private void finishUnlessExpired(long offset, ExpiredTime expiredTime) {
         long floorOffset = updater.getFloorOffset();
         boolean expired = floorOffset > 0
-                && offset <= floorOffset
-                && timeMicros < core.getWallMicros() - feed.getMinExpiredAgeMicros();
+                && (timeMicros < expiredTime.maxMicros()
+                        || (!expiredTime.complete()
+                                && offset <= floorOffset
+                                && timeMicros < feed.estimateExpiredTimeMicros()));
         finishSearch(
                 expired
                         ? Result.ofError(

@@ -255,6 +255,7 @@ final class ActiveSegment implements Segment {
     }
 
     private void indexEvents(EventBatch events) {
+        lineage.recordTime(events.findMaxTimeMicros());
         int blockNumber = blockPositions.size() - 1;
         for (int index = 0; index < events.getEventCount(); index++) {
             EventHeader event = events.readHeader(index);

@@ -7,12 +7,13 @@ import io.callswitch.feed.codec.WireRelatedCall;
 import io.callswitch.feed.proto.Checkpoint;
 import io.callswitch.feed.proto.Filter;
 import io.callswitch.feed.proto.LineageState;
+import io.callswitch.feed.proto.SegmentLineage;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** The joins and splits of one segment, and the ancestry of the calls that were live when it began. */
+/** The joins and splits of one segment, the ancestry of the calls that were live when it began, and the highest time of any event so far. */
 final class Lineage {
     private static final int FORMAT_VERSION = 3;
 
@@ -20,11 +21,14 @@ final class Lineage {
     private LineageState inheritedState;
     private PackedEdges segmentEdges = new PackedEdges();
 
+    private long maxTimeMicros;
+
     Lineage() {
-        this(LineageState.getDefaultInstance());
+        this(LineageState.getDefaultInstance(), 0);
     }
 
-    private Lineage(LineageState state) {
+    private Lineage(LineageState state, long maxTimeMicros) {
+        this.maxTimeMicros = maxTimeMicros;
         inheritedState = state;
         liveTargetKeys = PackedEdges.decodeEdges(state).findInheritedLiveKeys();
         state.getLiveTargetCallIdsList().forEach(callId -> liveTargetKeys.add(CallKeys.toCallKey(callId)));
@@ -35,18 +39,21 @@ final class Lineage {
             throw new IllegalStateException("The segment that begins at offset " + checkpoint.getFirstOffset()
                     + " has format version " + checkpoint.getFormatVersion() + ", expected " + FORMAT_VERSION);
         }
-        return new Lineage(checkpoint.getLineage());
+        return new Lineage(checkpoint.getLineage(), checkpoint.getMaxTimeMicros());
     }
 
     /** Returns what a segment's {@code state} holds before {@code nextEdge}, a join or split, or all of it if that is null. */
-    static Lineage restoreBefore(LineageState state, @Nullable EventHeader nextEdge) {
+    static Lineage restoreBefore(SegmentLineage state, @Nullable EventHeader nextEdge) {
         var boundary = new PackedEdges();
         if (nextEdge != null) {
             boundary.addEdge(nextEdge.readSources(), nextEdge.readTargets());
         }
-        return new Lineage(LineageState.newBuilder()
-                .setPackedEdges(PackedEdges.decodeEdges(state).encodeEdgesBefore(boundary))
-                .build());
+        return new Lineage(
+                LineageState.newBuilder()
+                        .setPackedEdges(
+                                PackedEdges.decodeEdges(state.getLineage()).encodeEdgesBefore(boundary))
+                        .build(),
+                state.getMaxTimeMicros());
     }
 
     static Descendants findDescendants(LineageState state, Filter filter) {
@@ -54,6 +61,10 @@ final class Lineage {
         Set<String> ofCallIds = edges.findSuccessors(filter.getCallIdsList(), List.of());
         ofCallIds.addAll(filter.getCallIdsList());
         return new Descendants(ofCallIds, edges.findSuccessors(List.of(), filter.getInteractionIdsList()));
+    }
+
+    void recordTime(long timeMicros) {
+        maxTimeMicros = Math.max(maxTimeMicros, timeMicros);
     }
 
     void endAllCalls() {
@@ -94,6 +105,7 @@ final class Lineage {
                 .setFormatVersion(FORMAT_VERSION)
                 .setFirstOffset(firstOffset)
                 .setLineage(inheritedState)
+                .setMaxTimeMicros(maxTimeMicros)
                 .build();
     }
 }

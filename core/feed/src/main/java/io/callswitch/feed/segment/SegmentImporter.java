@@ -3,7 +3,7 @@ package io.callswitch.feed.segment;
 import io.callswitch.feed.EventBatch;
 import io.callswitch.feed.FeedSettings;
 import io.callswitch.feed.proto.FeedGeneration;
-import io.callswitch.feed.proto.LineageState;
+import io.callswitch.feed.proto.SegmentLineage;
 import io.callswitch.runtime.Disk;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -23,7 +23,7 @@ public final class SegmentImporter {
             FeedSettings settings,
             List<FeedGeneration> generations,
             long floorOffset,
-            LineageState lineage,
+            SegmentLineage lineage,
             @Nullable EventBatch nextEdge) {
         log = new SegmentLog(disk, settings, /* servesSnapshots= */ false);
         long emptyEndOffset = log.getLastOffset();

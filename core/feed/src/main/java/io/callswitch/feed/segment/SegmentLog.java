@@ -2,6 +2,7 @@ package io.callswitch.feed.segment;
 
 import io.callswitch.feed.Descendants;
 import io.callswitch.feed.EventBatch;
+import io.callswitch.feed.ExpiredTime;
 import io.callswitch.feed.FeedSettings;
 import io.callswitch.feed.proto.Checkpoint;
 import io.callswitch.feed.proto.CopyReply.SegmentChunk;
@@ -13,6 +14,7 @@ import io.callswitch.protocol.Problem;
 import io.callswitch.runtime.Disk;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -27,6 +29,7 @@ public final class SegmentLog {
     private final CallCheckpoints checkpoints;
     private final SegmentRun run;
     private final ReplayPlanner planner;
+    private final ExpiredTimes expiredTimes;
     private final FeedSettings settings;
     private long maxStoredBytes = Long.MAX_VALUE;
 
@@ -39,6 +42,7 @@ public final class SegmentLog {
         checkpoints = new CallCheckpoints(disk);
         run = new SegmentRun(directory, checkpoints, settings);
         planner = new ReplayPlanner(run, directory, checkpoints, settings, servesSnapshots);
+        expiredTimes = new ExpiredTimes(this, run, directory);
         this.settings = settings;
     }
 
@@ -165,6 +169,11 @@ public final class SegmentLog {
                 .setLineage(segment.readLineage())
                 .setLaterEventCount(segment.getLastOffset() - afterOffset)
                 .build();
+    }
+
+    /** Runs one step of the search for the highest time through {@code floorOffset}, and returns the result after the last. */
+    public Optional<ExpiredTime> scanExpiredTimes(long floorOffset) {
+        return expiredTimes.runStep(floorOffset);
     }
 
     public ReplayPlanner getPlanner() {

@@ -2,6 +2,7 @@ package io.callswitch.feed.store;
 
 import io.callswitch.feed.Descendants;
 import io.callswitch.feed.EventBatch;
+import io.callswitch.feed.ExpiredTime;
 import io.callswitch.feed.FeedSettings;
 import io.callswitch.feed.JournalPage;
 import io.callswitch.feed.LiveCallsSnapshot;
@@ -255,6 +256,10 @@ public final class EventStore {
 
     public void readDescendants(Filter filter, long afterOffset, Consumer<Result<Descendants>> callback) {
         read(log -> log.findDescendants(filter, afterOffset), callback);
+    }
+
+    public void scanExpiredTimes(long lastOffset, Consumer<Result<Optional<ExpiredTime>>> callback) {
+        read(log -> log.scanExpiredTimes(lastOffset), callback);
     }
 
     public void readLineage(long afterOffset, Consumer<Result<SegmentLineage>> callback) {

@@ -26,9 +26,11 @@ public final class Assignments {
 
     /** Attempt numbers order the connections of one instance exactly. Otherwise the gateway's epoch must be current. */
     static SubscriptionState.Builder connect(SubscriptionState current, Operation.Connect connect) {
+        boolean holder = current.getInstanceId().equals(connect.getInstanceId());
         boolean superseded = connect.getConnection().getBalanced()
-                ? !current.getInstanceId().equals(connect.getInstanceId())
-                : current.getSupersededInstanceIdsList().contains(connect.getInstanceId());
+                ? !holder
+                : current.getSupersededInstanceIdsList().contains(connect.getInstanceId())
+                        && !(holder && connect.getAdmitsHolder());
         if ((superseded && !connect.getStandby())
                 || isResumeSuperseded(
                         connect.getInstanceId(),
@@ -49,6 +51,12 @@ public final class Assignments {
             throw new ProblemException(
                     ErrorCode.UNAVAILABLE,
                     "Subscription '" + current.getName() + "' moved to consumer_epoch " + current.getConsumerEpoch()
+                            + " while this connection was opening");
+        }
+        if (connect.hasMaxAckedOffset() && current.getAckedOffset() > connect.getMaxAckedOffset()) {
+            throw new ProblemException(
+                    ErrorCode.CURSOR_CONFLICT,
+                    "The cursor of subscription '" + current.getName() + "' moved to offset " + current.getAckedOffset()
                             + " while this connection was opening");
         }
         var changed =

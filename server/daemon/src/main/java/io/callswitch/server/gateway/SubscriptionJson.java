@@ -6,6 +6,7 @@ import io.callswitch.feed.Subscription;
 import io.callswitch.feed.SubscriptionKey;
 import io.callswitch.feed.SubscriptionPage;
 import io.callswitch.feed.proto.ConnectionState;
+import io.callswitch.protocol.CallIds;
 import io.callswitch.server.http.Json;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -65,9 +66,18 @@ final class SubscriptionJson {
         }
         Map<String, Long> sequences = new LinkedHashMap<>();
         body.path("calls")
-                .forEachEntry((callId, sequence) ->
-                        sequences.put(callId, Inputs.readNonNegativeInteger("calls." + callId, sequence)));
+                .forEachEntry((callId, sequence) -> sequences.put(
+                        requireCallId(callId), Inputs.readNonNegativeInteger("calls." + callId, sequence)));
         return new Acknowledgment.OfCalls(consumerEpoch, sequences);
+    }
+
+    /** A sequence counts the events of one call, so it means nothing for a conference or a leg. */
+    private static String requireCallId(String id) {
+        if (!CallIds.isCallId(id)) {
+            throw Inputs.createInvalidRequest(
+                    "Each key of \"calls\" must be the \"call_id\" of an event, not \"%.64s\".".formatted(id));
+        }
+        return id;
     }
 
     static byte[] renderSubscription(Subscription subscription) {

@@ -1,0 +1,7 @@
+# A replay from a time skips expired events
+
+- **Found by:** an independent test of delivery (a model).
+- **Symptom:** After a feed outage (delivery-1), or on a gateway whose clock was 60 s behind (delivery-13), `after_time` and a seek got 200 although later events had expired.
+- **Cause:** `TimeSearch` assumed that times ascend with offsets, and estimated the time of the expired events from the local wall clock.
+- **Fix:** Each segment's checkpoint and each backup has the highest time of all earlier events. `ExpiredTimes` adds the expired prefix of the segment at the floor. A checkpoint of 0.2.0 has no such time, so until the floor leaves those segments, deleted events are still estimated, now from the cluster's time. The cost is one more field read for each stored event, and one read of that prefix for a search.
+- **Test:** `CallHistoryTest.refusesATimeExactlyIfALaterEventHasExpired` and `comparesATimeWithDeletedEventsWithoutTheLocalClock`.
