@@ -1,7 +1,5 @@
 package io.callswitch.assembly;
 
-import io.callswitch.feed.FeedReplica;
-import io.callswitch.feed.ExpiredTime;
 import static io.callswitch.assembly.TestCluster.SECOND;
 import static io.callswitch.assembly.TestCluster.getErrorCode;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -14,7 +12,9 @@ import io.callswitch.backup.RestoredCluster;
 import io.callswitch.controller.Controller;
 import io.callswitch.controller.TokenRegistry;
 import io.callswitch.delivery.StreamRequest;
+import io.callswitch.feed.ExpiredTime;
 import io.callswitch.feed.Feed;
+import io.callswitch.feed.FeedReplica;
 import io.callswitch.feed.Partitioning;
 import io.callswitch.feed.Subscription;
 import io.callswitch.feed.SubscriptionKey;
@@ -308,21 +308,21 @@ class BackupTest {
 
     @Test
     void keepsTheTimeOfTheExpiredEventsThroughARestore() {
- setRetention(60 * SECOND);
- traffic.createCall();
- cluster.simulation.runFor(5 * SECOND);
- long expiredMicros = cluster.readFeed("gateway-1").getLast().getTimeMicros();
- cluster.simulation.runFor(70 * SECOND);
- runBackup();
+        setRetention(60 * SECOND);
+        traffic.createCall();
+        cluster.simulation.runFor(5 * SECOND);
+        long expiredMicros = cluster.readFeed("gateway-1").getLast().getTimeMicros();
+        cluster.simulation.runFor(70 * SECOND);
+        runBackup();
 
- restoreCluster();
+        restoreCluster();
 
- ExpiredTime restored = cluster.waitForValue(((FeedReplica) getFeed())::readExpiredTime);
- assertThat(restored).isEqualTo(new ExpiredTime(expiredMicros, /* complete= */ true));
-}
+        ExpiredTime restored = cluster.waitForValue(((FeedReplica) getFeed())::readExpiredTime);
+        assertThat(restored).isEqualTo(new ExpiredTime(expiredMicros, /* complete= */ true));
+    }
 
-@Test
-void followsLineageWhoseJoinHadExpiredAtTheBackup() {
+    @Test
+    void followsLineageWhoseJoinHadExpiredAtTheBackup() {
         setRetention(60 * SECOND);
         String firstCallId = traffic.createCall().getCallId();
         String conferenceId = addParticipant(firstCallId);

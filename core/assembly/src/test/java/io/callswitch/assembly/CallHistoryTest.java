@@ -1,10 +1,5 @@
 package io.callswitch.assembly;
 
-import io.callswitch.feed.proto.Filter;
-import io.callswitch.feed.Subscriptions;
-import io.callswitch.feed.SubscriptionKey;
-import io.callswitch.feed.Subscription;
-import io.callswitch.feed.Partitioning;
 import static io.callswitch.assembly.TestCluster.SECOND;
 import static io.callswitch.assembly.TestCluster.getErrorCode;
 import static io.callswitch.assembly.TestCluster.getValue;
@@ -13,6 +8,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.callswitch.calls.Calls;
 import io.callswitch.delivery.Lease;
 import io.callswitch.feed.Feed;
+import io.callswitch.feed.Partitioning;
+import io.callswitch.feed.Subscription;
+import io.callswitch.feed.SubscriptionKey;
+import io.callswitch.feed.Subscriptions;
+import io.callswitch.feed.proto.Filter;
 import io.callswitch.history.CallHistory;
 import io.callswitch.history.CallPage;
 import io.callswitch.history.CallQuery;

@@ -31,6 +31,8 @@ final class CallResultRules {
             case "leg.created" ->
                 getParty(event.legId()).releasedIfAlone = !event.data().keepAlone();
             case "call.split" -> getParty(event.legId()).releasedIfAlone = false;
+            case "leg.role_changed" ->
+                getParty(event.legId()).role = event.data().role();
             case "leg.answered" -> answerOthers(call, event.legId(), event);
             case "leg.hangup" -> removeParty(call, event);
             case "call.enqueued" -> startStay(call, event);
@@ -54,6 +56,7 @@ final class CallResultRules {
     private void startCall(CallModel call, Event event) {
         call.queue = event.queue();
         call.conference = event.data().conferenceId() != null;
+        event.data().legs().forEach(leg -> getParty(Objects.requireNonNull(leg.legId())).role = leg.role());
         Event.Data stay = event.data().queueStay();
         startWait(call, stay == null ? null : stay.legId());
         if (stay != null && event.data().reason().equals("bridge") && call.legIds.size() == 2) {
@@ -74,6 +77,7 @@ final class CallResultRules {
     }
 
     private void removeParty(CallModel call, Event event) {
+        boolean supervising = ReleaseCauses.isInaudible(getParty(event.legId()).role);
         parties.remove(event.legId());
         // A delayed hangup or deadline can precede the answer.
         if (event.legId().equals(call.waitingLegId)
@@ -84,7 +88,10 @@ final class CallResultRules {
         maskings.remove(event.legId());
         boolean talked =
                 event.data().answeredAt() != null && event.data().reason().equals("hangup");
-        if (talked && call.legIds.size() == 1 && getParty(call.legIds.iterator().next()).releasedIfAlone) {
+        if (talked
+                && !supervising
+                && call.legIds.size() == 1
+                && getParty(call.legIds.iterator().next()).releasedIfAlone) {
             call.requiredEndTime = event.time();
         }
     }
@@ -138,6 +145,7 @@ final class CallResultRules {
     private static final class Party {
         boolean releasedIfAlone;
         boolean everEnqueued;
+        String role = "";
     }
 
     private static final class Masking {

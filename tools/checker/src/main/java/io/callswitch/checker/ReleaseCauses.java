@@ -31,8 +31,12 @@ final class ReleaseCauses {
         event.data().legs().forEach(leg -> setRole(Objects.requireNonNull(leg.legId()), leg.role()));
     }
 
+    static boolean isInaudible(String role) {
+        return role.equals("monitor") || role.equals("whisper");
+    }
+
     void setRole(String legId, String role) {
-        if (role.equals("monitor") || role.equals("whisper")) {
+        if (isInaudible(role)) {
             inaudibleLegIds.add(legId);
         } else {
             inaudibleLegIds.remove(legId);
