@@ -6,3 +6,4 @@
 - **Fix:** (a) the release of an unanswered leg waits for a report on it; (b) such a bill is an estimate. (c) is open: the trunk derives its reports from the same clock, and a posted signal has no time of transmission.
 - **Cost:** a round trip for each ring timeout, and for each `hangup` of a call that rings.
 - **Test:** `BillingScenariosTest.keepsDelayedAnswerThatPrecedesCommandOrTimerByLessThanOneSecond`, `LateSignalTest.estimatesBillIfSignalPrecedesRetainedHolds`.
+- **Expected failure** for (c): `ShardKnownIssuesTest.billsTrueDurationAfterTrunkClockMovesBack`.

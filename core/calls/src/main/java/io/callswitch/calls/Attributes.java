@@ -1,6 +1,7 @@
 package io.callswitch.calls;
 
 import com.google.protobuf.ByteString;
+import io.callswitch.calls.json.RequestJson;
 import io.callswitch.protocol.ErrorCode;
 import io.callswitch.protocol.ProblemException;
 import io.callswitch.protocol.proto.Attribute;
@@ -13,6 +14,11 @@ public final class Attributes {
 
     private static final int MAX_BYTES_PER_CHAR = 3;
 
+    /** A control character of a key is stored as one byte, and rendered as a Unicode escape. */
+    private static final int MAX_ESCAPE_BYTES = 6;
+
+    private static final int QUOTE_BYTES = 2;
+
     private Attributes() {}
 
     /** Throws {@code errorCode} if {@code attributes} exceed {@link CallLimits#MAX_ATTRIBUTE_BYTES}. */
@@ -21,17 +27,17 @@ public final class Attributes {
         int upperBound = 1;
         for (Attribute attribute : attributes) {
             upperBound += PUNCTUATION_BYTES
-                    + MAX_BYTES_PER_CHAR
-                            * (attribute.getKey().length()
-                                    + attribute.getValueJson().length());
+                    + MAX_ESCAPE_BYTES * attribute.getKey().length()
+                    + MAX_BYTES_PER_CHAR * attribute.getValueJson().length();
         }
         if (upperBound <= CallLimits.MAX_ATTRIBUTE_BYTES) {
             return;
         }
         int byteCount = 1;
         for (Attribute attribute : attributes) {
-            byteCount += ByteString.copyFromUtf8(attribute.getKey() + attribute.getValueJson())
-                            .size()
+            byteCount += RequestJson.countStringBytes(attribute.getKey())
+                    - QUOTE_BYTES
+                    + ByteString.copyFromUtf8(attribute.getValueJson()).size()
                     + PUNCTUATION_BYTES;
         }
         if (byteCount > CallLimits.MAX_ATTRIBUTE_BYTES) {
@@ -44,7 +50,7 @@ public final class Attributes {
 
     /** The same check for the attributes of {@code call}. */
     static void requireWithinLimit(WireCall call, ErrorCode errorCode) {
-        if (call.getAttributeBytes() >= CallLimits.MAX_ATTRIBUTE_BYTES) {
+        if (call.getAttributeBytes() * MAX_ESCAPE_BYTES >= CallLimits.MAX_ATTRIBUTE_BYTES) {
             requireWithinLimit(call.decodeState().getAttributesList(), errorCode);
         }
     }

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * state, so the fields that an event does not change are only copied.
  */
 public final class CallReducer {
-    private static final int RETAINED_SENT_DIGIT_COUNT = 256;
+    static final int RETAINED_SENT_DIGIT_COUNT = 256;
 
     private CallReducer() {}
 

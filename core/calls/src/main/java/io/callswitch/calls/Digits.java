@@ -28,6 +28,11 @@ public final class Digits {
         return digit.length() == 1 && (KEYS.contains(digit) || digit.equals(MASK));
     }
 
+    /** Returns how many of all digits sent to {@code leg} its directive no longer has once it also has {@code digits}. */
+    public static long countDroppedDigits(WireLeg leg, String digits) {
+        return Math.max(0, leg.getSentDigitCount() + digits.length() - CallReducer.RETAINED_SENT_DIGIT_COUNT);
+    }
+
     static void sendDigits(CallEditor editor, Command command) {
         WireLeg leg = Calls.requireLeg(editor.getCall(), command.getLegId());
         editor.emitResult(

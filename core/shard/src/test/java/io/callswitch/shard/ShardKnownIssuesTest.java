@@ -8,6 +8,7 @@ import io.callswitch.protocol.ErrorCode;
 import io.callswitch.protocol.Trunks;
 import io.callswitch.protocol.proto.Command;
 import io.callswitch.protocol.proto.CommandResult;
+import io.callswitch.protocol.proto.EventType;
 import io.callswitch.protocol.proto.Signal;
 import io.callswitch.shard.owner.JoinCodec;
 import io.callswitch.shard.owner.JoinMessage.Commit;
@@ -33,7 +34,6 @@ class ShardKnownIssuesTest {
     }
 
     @Test
-    @ExpectedFailure(bug = "signals-10", message = "CALL_ENDED")
     void claimsNoEndOfExpiredSupersededSource() {
         bridgeCall().awaitValue();
         cluster.runFor(40 * SECOND);
@@ -41,7 +41,6 @@ class ShardKnownIssuesTest {
     }
 
     @Test
-    @ExpectedFailure(bug = "calls-12", message = "delivered digits")
     void deliversAllConfirmedDigits() {
         String legId = runCommand(
                         cluster.createCommand(Command.Type.DIAL).setTo("200").setTrunk(Trunks.SIMULATOR))
@@ -78,7 +77,6 @@ class ShardKnownIssuesTest {
     }
 
     @Test
-    @ExpectedFailure(bug = "signals-11", message = "oversized attributes")
     void countsEscapesInAttributeKeys() {
         var update = cluster.createCommand(Command.Type.SET_ATTRIBUTES);
         for (int index = 10; index < 40; index++) {
@@ -103,6 +101,40 @@ class ShardKnownIssuesTest {
         assertThat(cluster.simulation.getNowMicros() - startMicros)
                 .as("refusal delay")
                 .isLessThan(1_300_000);
+    }
+
+    @Test
+    @ExpectedFailure(bug = "J17", message = "billed duration")
+    void billsTrueDurationAfterTrunkClockMovesBack() {
+        cluster.runFor(30 * SECOND);
+        long occurredAtMicros = cluster.getMachine(GATEWAY).getWallMicros() - 10 * SECOND;
+        cluster.sendSignal(TestCluster.createSignal(call, 1, Signal.Type.HANGUP).toBuilder()
+                        .setOccurredAtMicros(occurredAtMicros)
+                        .build())
+                .awaitValue();
+        assertBilledDuration(29 * SECOND);
+    }
+
+    /** Like release 0.1.0, the scripted trunk leaves no progress in the log. */
+    @Test
+    @ExpectedFailure(bug = "operator-4", message = "billed duration")
+    void estimatesLostLegWithoutStoredProgress() {
+        var machine = cluster.simulation.addMachine(TestTrunk.PEER_ID);
+        machine.start(TestTrunk::new);
+        runCommand(cluster.createCommand(Command.Type.DIAL).setTo("200").setTrunk(Trunks.SIMULATOR));
+        cluster.runFor(30 * SECOND);
+        machine.crash();
+        machine.start(TestTrunk::new).knowsLegs = false;
+        cluster.runFor(3 * SECOND);
+        assertBilledDuration(23 * SECOND);
+    }
+
+    private void assertBilledDuration(long minMicros) {
+        cluster.runFor(SECOND);
+        var bill = cluster.feed.getEvents(EventType.LEG_HANGUP).getFirst().getBill();
+        assertThat(bill.getEndedAtMicros() - bill.getLeg().getCreatedAtMicros())
+                .as("billed duration")
+                .isGreaterThan(minMicros);
     }
 
     private Response<CommandResult> bridgeCall() {

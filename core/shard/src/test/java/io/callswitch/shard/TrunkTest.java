@@ -188,6 +188,22 @@ class TrunkTest {
     }
 
     @Test
+    void takesNoHeartbeatFromRelayWhoseOwnLinkIsSilent() {
+        String ownerId = cluster.getOwnerId(shard);
+        cluster.network.addInterceptor(envelope -> !(envelope.senderId().equals(TestTrunk.PEER_ID)
+                && envelope.receiverId().equals(ownerId)));
+        cluster.runFor(2 * SECOND);
+        machine.losePower();
+        cluster.runFor(4_200_000);
+
+        long startMicros = cluster.simulation.getNowMicros();
+        cluster.sendCommand(call.getCallId(), cluster.createCommand(Command.Type.HANGUP))
+                .awaitValue();
+
+        assertThat(cluster.simulation.getNowMicros() - startMicros).isLessThan(SECOND / 10);
+    }
+
+    @Test
     void endsRingingLegAfterThreeTimeouts() {
         machine.losePower();
         cluster.runFor(175 * SECOND);

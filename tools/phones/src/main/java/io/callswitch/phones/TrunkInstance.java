@@ -67,6 +67,7 @@ final class TrunkInstance {
         for (TrunkLeg leg : requestedLegs) {
             report.putSignalAgeMicrosByLeg(leg.getLegId(), wallMicros - leg.getConfirmedThroughMicros(wallMicros));
             report.putAnySignalAgeMicrosByLeg(leg.getLegId(), wallMicros - leg.getOldestUnconfirmedMicros(wallMicros));
+            report.putSentDigitCountByLeg(leg.getLegId(), leg.getSentDigitCount());
             report.putDigitAgeMicrosByLeg(leg.getLegId(), leg.getDigitAgeMicros(wallMicros));
         }
         return report.build();

@@ -101,6 +101,10 @@ public final class TrunkLeg {
         return wallMicros;
     }
 
+    long getSentDigitCount() {
+        return directive == null ? 0 : directive.getSentDigitCount();
+    }
+
     long getAppliedVersion() {
         return directive == null ? 0 : directive.getVersion();
     }
@@ -114,7 +118,7 @@ public final class TrunkLeg {
         for (Directive.Playback playback : findNewPlaybacks(directive, candidate)) {
             playbackIds.add(playback.getPlaybackId());
         }
-        long newDigitCount = candidate.getSentDigitCount() - (directive == null ? 0 : directive.getSentDigitCount());
+        long newDigitCount = candidate.getSentDigitCount() - getSentDigitCount();
         if (newDigitCount > 0) {
             String digits = candidate.getSentDigits();
             heardDigits += digits.substring((int) Math.max(0, digits.length() - newDigitCount));

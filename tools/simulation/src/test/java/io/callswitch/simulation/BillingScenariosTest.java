@@ -17,6 +17,7 @@ import io.callswitch.protocol.proto.Signal;
 import io.callswitch.protocol.proto.TrunkMessage;
 import io.callswitch.simulation.cluster.SimulatedNode;
 import io.callswitch.simulation.workload.RandomTraffic;
+import io.callswitch.testing.ExpectedFailure;
 import io.callswitch.testkit.MessageInterceptor;
 import java.util.List;
 import java.util.Objects;
@@ -539,6 +540,75 @@ class BillingScenariosTest {
         assertThat(scenario.getEvents())
                 .extracting(Event::getType)
                 .containsSubsequence(EventType.CALL_JOINED, EventType.CALL_JOINED, EventType.RECORDING_STARTED);
+    }
+
+    @Test
+    void deliversMoreSentDigitsThanLegRetains() {
+        CommandResult call = originateCall("100", "");
+        String digits = "1234567890".repeat(10);
+        for (int index = 0; index < 50; index++) {
+            scenario.sendCommand(
+                    call.getCallId(),
+                    "{'type':'send_dtmf','digits':'" + digits + "','leg_id':'" + call.getLegId() + "'}");
+        }
+        runSeconds(1);
+
+        assertThat(Objects.requireNonNull(scenario.phones.getTrunk().getLeg(call.getLegId()))
+                        .createRecord()
+                        .heardDigits())
+                .isEqualTo(digits.repeat(50));
+    }
+
+    @Test
+    @ExpectedFailure(bug = "J8", message = "TRUNK_LOST")
+    void billsPhoneTimeAfterCutThatOutlastsTrunkTimeout() {
+        CommandResult call = originateCall("talk-10000", "");
+        runSeconds(2);
+        scenario.simulation.getNetwork().isolate(TRUNK_ID);
+        runSeconds(70);
+        scenario.simulation.getNetwork().heal();
+        runSeconds(3);
+
+        assertBill(call, Reason.HANGUP, 10, false);
+    }
+
+    @Test
+    @ExpectedFailure(bug = "history-8", message = "to be close to")
+    void estimatesLostLegWhileSignalOfAnotherCallStaysUnconfirmed() {
+        CommandResult call = originateCall("100", "");
+        CommandResult other = originateCall("100", "");
+        runSeconds(1);
+        MessageInterceptor interceptor = dropSignals(other);
+        sendSignal(other, Signal.newBuilder().setType(Signal.Type.HOLD));
+        runSeconds(19);
+
+        scenario.phones.restartProcess();
+        scenario.simulation.getNetwork().removeInterceptor(interceptor);
+        runSeconds(2);
+
+        assertBill(call, Reason.TRUNK_LOST, 20, true);
+    }
+
+    @Test
+    @ExpectedFailure(bug = "signals-4", message = "keys after the terminator")
+    void savesKeyThatFollowsTerminatorDuringCut() {
+        CommandResult caller = originateCall("100", "");
+        scenario.sendCommand(
+                caller.getCallId(),
+                "{'type':'gather','max_digits':4,'terminator':'#','sensitive':true,'leg_id':'" + caller.getLegId()
+                        + "'}");
+        runSeconds(1);
+        scenario.simulation.getNetwork().isolate(TRUNK_ID);
+        typeDigit(caller, "#");
+        runSeconds(2);
+        typeDigit(caller, "1");
+        scenario.simulation.getNetwork().heal();
+        runSeconds(2);
+
+        assertThat(scenario.getEvents(EventType.DTMF_RECEIVED))
+                .extracting(Event::getText)
+                .as("keys after the terminator")
+                .containsExactly("#", "1");
     }
 
     private CommandResult createQueuedCaller() {

@@ -74,10 +74,19 @@ public final class RequestJson {
         if (!node.isString()) {
             return FieldReader.requireWellFormed(field, MAPPER.writeValueAsString(node));
         }
-        byte[] text = FieldReader.requireWellFormed(field, node.stringValue()).getBytes(UTF_8);
+        return new String(encodeString(FieldReader.requireWellFormed(field, node.stringValue())), UTF_8);
+    }
+
+    /** Returns the size of {@code value} as a JSON string, with its quotes and escapes. */
+    public static int countStringBytes(String value) {
+        return encodeString(value).length;
+    }
+
+    private static byte[] encodeString(String value) {
+        byte[] text = value.getBytes(UTF_8);
         var buffer = new JsonBuffer(text.length + 2);
         buffer.appendString(text, 0, text.length);
-        return new String(buffer.takeBytes(), UTF_8);
+        return buffer.takeBytes();
     }
 
     /** Builds the tree at the current token. {@code readTree} would set up data binding and a second map for each request. */

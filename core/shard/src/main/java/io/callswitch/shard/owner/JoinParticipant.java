@@ -63,7 +63,7 @@ final class JoinParticipant {
 
     static Problem describeMissingSource(Proposer proposer, String sourceId) {
         return proposer.isForgotten(sourceId)
-                ? new Problem(ErrorCode.CALL_ENDED, "other_call_id " + sourceId + " is closed and no longer stored.")
+                ? new Problem(ErrorCode.INVALID_STATE, "other_call_id " + sourceId + " is closed and no longer stored.")
                 : Failures.createNotFound(sourceId);
     }
 

@@ -71,6 +71,9 @@ final class LegLiveness {
                     new LegKey(trunk, legId),
                     new LegReport(
                             report.containsSignalAgeMicrosByLeg(legId),
+                            // A trunk of release 0.2.0 reports no count, and must not block the leg's digits forever.
+                            report.getSentDigitCountByLegOrDefault(
+                                    legId, report.containsSignalAgeMicrosByLeg(legId) ? Long.MAX_VALUE : 0),
                             requestMicros - ageMicros,
                             requestMicros - Math.max(ageMicros, report.getDigitAgeMicrosByLegOrDefault(legId, 0)),
                             nowMicros + LEG_REPORT_LIFETIME_MICROS));
@@ -111,6 +114,12 @@ final class LegLiveness {
         return report != null && report.digitsConfirmedMicros() >= leg.getGatherDeadlineMicros();
     }
 
+    /** Returns whether the trunk of {@code leg} is known to have its first {@code digitCount} sent digits. */
+    boolean hasDeliveredDigits(WireLeg leg, long digitCount) {
+        LegReport report = findReport(leg);
+        return leg.hasTrunk(Trunks.MANUAL) || digitCount <= (report == null ? 0 : report.deliveredDigitCount());
+    }
+
     /** Ignores the reports since the last recovery, which may have lost a hangup that the trunk counts as confirmed. */
     long getLastLiveBeforeRecoveryMicros(WireLeg leg) {
         return table.getConfirmedThroughMicros(leg.getTrunk(), leg.getLastActivityMicros(), generation - 1);
@@ -138,5 +147,9 @@ final class LegLiveness {
     private record LegKey(String trunk, String legId) {}
 
     private record LegReport(
-            boolean hasPhone, long confirmedThroughMicros, long digitsConfirmedMicros, long expiresAtMicros) {}
+            boolean hasPhone,
+            long deliveredDigitCount,
+            long confirmedThroughMicros,
+            long digitsConfirmedMicros,
+            long expiresAtMicros) {}
 }

@@ -1,5 +1,6 @@
 package io.callswitch.shard.owner;
 
+import io.callswitch.calls.Digits;
 import io.callswitch.calls.EndTime;
 import io.callswitch.calls.WireCall;
 import io.callswitch.calls.WireLeg;
@@ -70,6 +71,9 @@ final class ReleaseWaits {
             return true;
         }
         Command command = request.getRequest().getCommand();
+        if (command.getType() == Command.Type.SEND_DTMF) {
+            return waitForSentDigits(call, command, request);
+        }
         if (!dependsOnEarlierSignals(command)) {
             return false;
         }
@@ -108,6 +112,27 @@ final class ReleaseWaits {
     boolean hasWaitingHangup(WireCall call) {
         Wait wait = waitsByCallId.get(call.getCallId());
         return wait != null && wait.hasHangup;
+    }
+
+    /** Returns false if {@code command} displaces no undelivered digit from its leg. Otherwise {@code task} is queued or refused. */
+    private boolean waitForSentDigits(WireCall call, Command command, RequestTask task) {
+        WireLeg leg = call.findLeg(command.getLegId());
+        long droppedCount = leg == null ? 0 : Digits.countDroppedDigits(leg, command.getDigits());
+        if (leg == null || droppedCount == 0) {
+            return false;
+        }
+        if (proposer.getLiveness().hasDeliveredDigits(leg, droppedCount)) {
+            // No task waits, and the next digits get a timeout and a request of their own.
+            waitsByCallId.remove(call.getCallId());
+            return false;
+        }
+        if (!waitForSignals(call, List.of(leg), task.getRequest(), task)) {
+            requestReports(call, List.of());
+            task.onRefused(new Problem(
+                    ErrorCode.UNAVAILABLE,
+                    "Trunk " + leg.getTrunk() + " has not received the earlier digits of leg " + leg.getLegId() + "."));
+        }
+        return true;
     }
 
     private boolean isReachable(WireLeg leg) {

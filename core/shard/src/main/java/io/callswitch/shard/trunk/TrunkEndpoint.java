@@ -47,6 +47,9 @@ public final class TrunkEndpoint {
 
     private static final long PROGRESS_INTERVAL_MICROS = 200_000;
 
+    /** The receiver of a relayed heartbeat counts it as new, so a node whose own link has missed three reports relays none. */
+    private static final long MAX_RELAYED_AGE_MICROS = 3 * PROGRESS_INTERVAL_MICROS;
+
     /** A link's writability changes only after a cycle, in which owners could otherwise encode the directives of all legs. */
     private static final long MAX_DIRECTIVE_BYTES_PER_TICK = 4 << 20;
 
@@ -292,7 +295,9 @@ public final class TrunkEndpoint {
         message.getProgressRequestsList().forEach(request -> links.sendOverLink(trunk, request));
         message.getProgressReportsList().forEach(report -> handleReport(trunk, report));
         message.getDirectiveAcksList().forEach(ack -> owners.handleAck(trunk.name, ack));
-        if (message.getHeartbeatRequested() && trunk.isLinked() && trunk.heartbeat != null) {
+        if (message.getHeartbeatRequested()
+                && trunk.linkInactiveMicros <= MAX_RELAYED_AGE_MICROS
+                && trunk.heartbeat != null) {
             links.relayMessage(senderId, trunk, TrunkMessage.newBuilder().setHeartbeat(trunk.heartbeat));
         }
         if (message.hasHeartbeat() && !trunk.isLinked()) {
