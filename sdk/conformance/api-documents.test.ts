@@ -89,10 +89,12 @@ test("the AsyncAPI document is valid AsyncAPI 3", async () => {
 });
 
 test("the OpenAPI document has every /v1 route and error code of the server's source", () => {
-  const routes = readSources("server/daemon/src/main/java").matchAll(/Route\(\s*HttpMethod\.(\w+),\s*"(\/v1\/[^"]+)"/g);
+  const routes = readSources("server/daemon/src/main/java").matchAll(
+    /(?:StreamRoute\(|Route\(\s*HttpMethod\.(\w+),)\s*"(\/v1\/[^"]+)"/g,
+  );
   assert.deepEqual(
     http.operations.flatMap(({ method, path }) => (path.startsWith("/v1/") ? `${method} ${path}` : [])).sort(),
-    [...routes].map(([, method, path]) => `${method} ${path}`).sort(),
+    [...routes].map(([, method = "GET", path]) => `${method} ${path}`).sort(),
   );
   const errorCodes = readSources("core/protocol/src/main/java").matchAll(/(\w+)\(\d{3}, Outcome\./g);
   assert.deepEqual(

@@ -6,7 +6,15 @@ import type { CallEvent } from "../src/client/model.js";
 import { waitUntil } from "../src/wait.js";
 import { Cluster, findBasePort, runCli } from "./support/cluster.js";
 import { Application } from "./support/application.js";
-import { BACKUP_NAME, EXPECTED_NAME, getArchivePath, type Manifest, MANIFEST_NAME, readJsonFile, runWithFixture } from "./upgrade/fixture.js";
+import {
+  BACKUP_NAME,
+  EXPECTED_NAME,
+  getArchivePath,
+  type Manifest,
+  MANIFEST_NAME,
+  readJsonFile,
+  runWithFixture,
+} from "./upgrade/fixture.js";
 import { getStreamPath, observeCluster, readEvents } from "./upgrade/observation.js";
 
 /** Lists where `actual` differs from `expected`. A later release may add properties to an object. */
@@ -21,20 +29,20 @@ function listDifferences(actual: unknown, expected: unknown, path: string): stri
 }
 
 for (const version of ["0.1.0", "0.2.0"]) {
-test(`a cluster that crashed under release ${version} opens with all the state that ${version} reads from it`, () =>
-  runWithFixture(getArchivePath(version), async (fixture) => {
-    const expected = readJsonFile(fixture.cluster, EXPECTED_NAME);
-    const observation = await observeCluster(fixture);
-    assert.deepEqual(listDifferences(observation, expected, "observation").slice(0, 40), []);
+  test(`a cluster that crashed under release ${version} opens with all the state that ${version} reads from it`, () =>
+    runWithFixture(getArchivePath(version), async (fixture) => {
+      const expected = readJsonFile(fixture.cluster, EXPECTED_NAME);
+      const observation = await observeCluster(fixture);
+      assert.deepEqual(listDifferences(observation, expected, "observation").slice(0, 40), []);
 
-    const { calls } = await new Application(fixture.cluster).requireSuccess<{
-      calls: { call_id: string; interaction_id: string }[];
-    }>("GET", "/v1/calls?limit=1000");
-    assert.deepEqual(
-      new Set(calls.filter((call) => call.interaction_id.startsWith("fixture-")).map((call) => call.call_id)),
-      new Set(observation.allEvents.map((event) => event.call_id)),
-    );
-  }));
+      const { calls } = await new Application(fixture.cluster).requireSuccess<{
+        calls: { call_id: string; interaction_id: string }[];
+      }>("GET", "/v1/calls?limit=1000");
+      assert.deepEqual(
+        new Set(calls.filter((call) => call.interaction_id.startsWith("fixture-")).map((call) => call.call_id)),
+        new Set(observation.allEvents.map((event) => event.call_id)),
+      );
+    }));
 }
 
 test("a backup of release 0.2.0 restores its events, cursors, tokens and settings", async (context) => {
@@ -62,12 +70,21 @@ test("a backup of release 0.2.0 restores its events, cursors, tokens and setting
   assert.deepEqual(listDifferences(unshiftedEvents, publishedEvents, "events").slice(0, 40), []);
   for (const { name, application, unacknowledgedOffsets } of expected.subscriptions) {
     const consumer = new Application(cluster, "gateway-1", manifest.tokensByApplication[application]);
-    const offsets = (await readEvents(consumer, getStreamPath(name), endOffset)).map(({ offset }) => offset - offsetShift);
-    assert.deepEqual(offsets.filter((offset) => offset <= manifest.publishedOffset), unacknowledgedOffsets, name);
+    const offsets = (await readEvents(consumer, getStreamPath(name), endOffset)).map(
+      ({ offset }) => offset - offsetShift,
+    );
+    assert.deepEqual(
+      offsets.filter((offset) => offset <= manifest.publishedOffset),
+      unacknowledgedOffsets,
+      name,
+    );
   }
   const { tokens } = await api.requireSuccess<typeof expected.tokens>("GET", "/v1/tokens");
   const tokenIds = new Set(tokens.map((token) => token.token_id));
-  assert.deepEqual(expected.tokens.tokens.filter((token) => !tokenIds.has(token.token_id)), []);
+  assert.deepEqual(
+    expected.tokens.tokens.filter((token) => !tokenIds.has(token.token_id)),
+    [],
+  );
   const revoked = new Application(cluster, "gateway-1", manifest.revokedToken);
   assert.equal((await revoked.sendRequest("GET", "/v1/cluster")).status, 401);
   assert.match(await runCli("config", "event_retention", "--cluster", cluster.directory), /\b(2d|48h)\b/);

@@ -35,19 +35,27 @@ export function registerCredentialTests(api: Application): void {
   });
 
   test("a ticket acknowledges only its own partition", async (context) => {
-await api.requireSuccess("PUT", "/v1/subscriptions/ticketed-partitions", { partitions: 2 });
-const { path } = await createTicket(api, "/v1/subscriptions/ticketed-partitions/events?partition=0");
-const controls: Control[] = [];
-const stream = await openStream("websocket", api.url + path, {}, { onEvent() {}, onControl: (control) => controls.push(control) });
-context.after(() => stream.close());
-const { consumer_epoch, after_offset } = await waitUntil("the ready message", () => controls[0]);
-stream.sendMessage!({ type: "ack", partition: 1, consumer_epoch, offset: after_offset });
-assert.equal((await waitUntil("the refusal", () => controls.find(({ type }) => type === "error"))).code, "forbidden");
-stream.sendMessage!({ type: "ack", partition: 0, consumer_epoch, offset: after_offset });
-await waitUntil("the confirmation", () => controls.some(({ type }) => type === "acked"));
-});
+    await api.requireSuccess("PUT", "/v1/subscriptions/ticketed-partitions", { partitions: 2 });
+    const { path } = await createTicket(api, "/v1/subscriptions/ticketed-partitions/events?partition=0");
+    const controls: Control[] = [];
+    const stream = await openStream(
+      "websocket",
+      api.url + path,
+      {},
+      { onEvent() {}, onControl: (control) => controls.push(control) },
+    );
+    context.after(() => stream.close());
+    const { consumer_epoch, after_offset } = await waitUntil("the ready message", () => controls[0]);
+    stream.sendMessage!({ type: "ack", partition: 1, consumer_epoch, offset: after_offset });
+    assert.equal(
+      (await waitUntil("the refusal", () => controls.find(({ type }) => type === "error"))).code,
+      "forbidden",
+    );
+    stream.sendMessage!({ type: "ack", partition: 0, consumer_epoch, offset: after_offset });
+    await waitUntil("the confirmation", () => controls.some(({ type }) => type === "acked"));
+  });
 
-test("a stream ends when its ticket expires", async () => {
+  test("a stream ends when its ticket expires", async () => {
     const readControls = async (transport: Transport) => {
       const { path } = await createTicket(api, "/v1/events", { ttl_seconds: 2 });
       const controls: Control[] = [];

@@ -67,7 +67,11 @@ async function writeFixture(archivePath: string): Promise<void> {
   const publishedOffset = await operator.waitForAllShards();
   const floorOffset = await createSubscriptions(router, billing, publishedOffset);
   const revokedToken = await createRevokedToken();
-  await billing.requireSuccess("PUT", "/v1/subscriptions/partitioned", { partitions: 2, order: "call", start: "earliest" });
+  await billing.requireSuccess("PUT", "/v1/subscriptions/partitioned", {
+    partitions: 2,
+    order: "call",
+    start: "earliest",
+  });
   await runCli("config", "event_retention", "48h", "--cluster", cluster.directory);
   await runCli("backup", join(cluster.directory, BACKUP_NAME), "--cluster", cluster.directory);
   for (const node of cluster.file.nodes.filter(({ roles }) => roles.includes("gateway"))) {

@@ -304,6 +304,8 @@ class RoutedNetworkTest {
         simulation.runFor(SECOND);
         sendTimesByPair.clear();
         simulation.runFor(5 * SECOND);
-        assertThat(sendTimesByPair).as("all pairs but b to a").hasSize(NODE_IDS.size() * (NODE_IDS.size() - 1) - 1);
+        assertThat(sendTimesByPair)
+                .hasSize(NODE_IDS.size() * NODE_IDS.size() - 1)
+                .doesNotContainKey("b to a");
     }
 }
