@@ -11,3 +11,6 @@ topology that this node does not know are silent, the plan is empty and names a 
 the report's topology, so a stale node always refused; the test showed that.
 
 **Test:** `RecoveryTest.plansFromNewestTopologyThroughNodeThatMissedAdditions`.
+
+In the reproduction, the stale gateway now answers 503, because it [cannot check tokens](recovery-12-stored-tokens.md) while a peer has a newer state.
+An adapted run that gave the CLI that gateway and a current one recovered, and ended no call of a healthy shard.

@@ -9,3 +9,6 @@
 **Fix:** The store lists the indexes of its configuration entries, so the work no longer depends on the log's length.
 
 **Test:** `RaftLogTest.opensWithoutVisitingEachEntry`.
+
+In the reproduction, commands took at most 0.17 s during three reads of the plan, and there was no election. During the recovery itself one took
+0.74 s on a shared machine, which is above the reproduction's limit of 0.5 s; its cause was not examined.

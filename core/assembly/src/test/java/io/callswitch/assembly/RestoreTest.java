@@ -10,6 +10,7 @@ import io.callswitch.controller.recovery.ClusterRecovery;
 import io.callswitch.controller.recovery.RecoveryPlan;
 import io.callswitch.protocol.ErrorCode;
 import io.callswitch.protocol.Result;
+import io.callswitch.protocol.Trunks;
 import io.callswitch.protocol.proto.CallState;
 import io.callswitch.protocol.proto.Command;
 import io.callswitch.protocol.proto.CommandResult;
@@ -20,6 +21,7 @@ import io.callswitch.replication.ReplicationSettings;
 import io.callswitch.replication.proto.RecoveryCause;
 import io.callswitch.storage.StorageSettings;
 import io.callswitch.testing.ExpectedFailure;
+import io.callswitch.testkit.MessageInterceptor;
 import io.callswitch.testkit.SimulatedDisk;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -348,6 +350,41 @@ class RestoreTest {
                 .as("events of the copies")
                 .extracting(Event::getCallId)
                 .containsAll(oldestCallIds);
+    }
+
+    @Test
+    @ExpectedFailure(bug = "recovery-6", message = "result of the move")
+    void refusesMoveOfASwitchCopyThatLacksTheLastEventsOfTheFeed() {
+        var small = new TestCluster(1, 1, ReplicationSettings.createDefault());
+        var simulation = small.simulation;
+        Map<String, SimulatedDisk.Backup> copies = new LinkedHashMap<>();
+        copies.put("switch-1", simulation.getMachine("switch-1").getDisk().createBackup());
+        // The copy of gateway-4 then has the call's event, but not the position of switch-1 that followed it.
+        MessageInterceptor heartbeatBlocker = envelope -> !(envelope.senderId().equals("switch-1")
+                && envelope.receiverId().equals("gateway-4"));
+        simulation.getNetwork().addInterceptor(heartbeatBlocker);
+        getValue(small.sendCommand(
+                "",
+                new TestTraffic(small).createOriginate().setTrunk(Trunks.MANUAL).build()));
+        simulation.runFor(SECOND / 5);
+        assertThat(small.readFeed("gateway-4")).isNotEmpty();
+        copies.put("gateway-4", simulation.getMachine("gateway-4").getDisk().createBackup());
+        List<String> smallNodeIds = Stream.concat(small.switchIds.stream(), small.gatewayIds.stream())
+                .toList();
+        for (String nodeId : smallNodeIds) {
+            simulation.getMachine(nodeId).crash();
+            simulation.getMachine(nodeId).getDisk().wipe();
+        }
+        simulation.runFor(SECOND);
+        simulation.getNetwork().removeInterceptor(heartbeatBlocker);
+        copies.forEach((nodeId, copy) -> simulation.getMachine(nodeId).getDisk().restoreFiles(copy));
+        smallNodeIds.forEach(small::startNode);
+        simulation.runFor(15 * SECOND);
+
+        Result<List<String>> result =
+                small.waitForCallback(small.getEntryNode().getController().getRecovery()::confirmMove);
+
+        assertThat(result).as("result of the move").isInstanceOf(Result.Failure.class);
     }
 
     private RecoveryPlan recoverGroups(boolean forced) {
