@@ -43,6 +43,7 @@ public final class EventStream {
 
     private boolean hasSentEvent;
     private boolean socketCheckScheduled;
+    private @Nullable Runnable releaseFilter;
 
     EventStream(DeliveryLoop loop, StreamRequest request, StreamSink sink) {
         this.loop = loop;
@@ -67,6 +68,9 @@ public final class EventStream {
         if (state != StreamState.CLOSED) {
             setState(StreamState.CLOSED);
             heartbeatTimer.cancel();
+            if (releaseFilter != null) {
+                releaseFilter.run();
+            }
             if (gate != null) {
                 loop.getFanOut().getScanners().removeGate(gate);
             }
@@ -161,6 +165,21 @@ public final class EventStream {
     /** Passes the view of all partitions of the stream's subscription to its loop. Thread-safe. */
     void submitUpdate(Subscription subscription) {
         getScheduler().execute(() -> follower.applyUpdate(subscription));
+    }
+
+    /** Charges {@code filter} to the application, once. Refuses the stream and returns false if that has used its share. */
+    boolean reserveFilter(Filter filter) {
+        String application = request.source().application();
+        if (releaseFilter == null && !isClosed()) {
+            releaseFilter = loop.getContext().limits().reserveFilter(application, filter);
+        }
+        if (releaseFilter == null) {
+            closeWithProblem(new Problem(
+                    ErrorCode.OVERLOADED,
+                    "Application \"%s\" is at this gateway's limit of memory for the filters of streams."
+                            .formatted(application)));
+        }
+        return !isClosed();
     }
 
     void startStandby() {

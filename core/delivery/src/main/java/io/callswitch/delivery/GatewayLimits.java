@@ -1,11 +1,23 @@
 package io.callswitch.delivery;
 
+import io.callswitch.delivery.filter.Filters;
+import io.callswitch.feed.proto.Filter;
+import io.callswitch.runtime.SharedBudget;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
 
 /** The counts by which a gateway's loops share its limits, however the streams are spread over them. Thread-safe. */
 final class GatewayLimits {
+    private static final long MAX_FILTER_BYTES = 512L << 20;
+
+    /** The objects that hold one value in a request, a matcher and an index, without its text. */
+    private static final int FILTER_VALUE_BYTES = 170;
+
+    private static final int FILTER_COPY_COUNT = 4;
+
+    private final SharedBudget<String> filterBudget = new SharedBudget<>();
     private final AtomicInteger activeLoopCount = new AtomicInteger();
     private final Map<String, Integer> startingCountsByApplication = new ConcurrentHashMap<>();
 
@@ -22,6 +34,21 @@ final class GatewayLimits {
     /** Changes the number of an application's streams that are connecting or catching up. */
     void addStartingStreams(String application, int delta) {
         startingCountsByApplication.merge(application, delta, (count, _) -> count + delta == 0 ? null : count + delta);
+    }
+
+    /** Charges the memory of a stream's {@code filter}. Returns the action that releases it, or null if {@code application} has used its share. */
+    synchronized @Nullable Runnable reserveFilter(String application, Filter filter) {
+        if (!filterBudget.hasCapacity(application, MAX_FILTER_BYTES)) {
+            return null;
+        }
+        long byteCount = Filters.countValues(filter) * FILTER_VALUE_BYTES
+                + (long) FILTER_COPY_COUNT * filter.getSerializedSize();
+        filterBudget.addBytes(application, byteCount);
+        return () -> releaseFilter(application, byteCount);
+    }
+
+    private synchronized void releaseFilter(String application, long byteCount) {
+        filterBudget.addBytes(application, -byteCount);
     }
 
     int getStartingStreamCount(String application) {

@@ -1,5 +1,6 @@
 package io.callswitch.delivery;
 
+import io.callswitch.feed.ConnectCondition;
 import io.callswitch.feed.ConsumerIdentity;
 import io.callswitch.feed.Feed;
 import io.callswitch.feed.Subscription;
@@ -63,8 +64,11 @@ final class StreamOpener {
 
     void start() {
         switch (request.source()) {
-            case StreamRequest.Ephemeral ephemeral ->
-                this.<Bounds>callFeed(this::readBounds, bounds -> startEphemeral(ephemeral, bounds));
+            case StreamRequest.Ephemeral ephemeral -> {
+                if (stream.reserveFilter(ephemeral.filter())) {
+                    this.<Bounds>callFeed(this::readBounds, bounds -> startEphemeral(ephemeral, bounds));
+                }
+            }
             case StreamRequest.Durable durable
             when durable.consumer().standby() ->
                 this.<SubscriptionView>callFeed(
@@ -102,7 +106,7 @@ final class StreamOpener {
         long cursor = subscription.ackedOffset();
         // Other consumers have processed the events that were acknowledged while a standby waited.
         long afterOffset = Math.max(view.bounds().requestedOffset().orElse(cursor), stream.isStandby() ? cursor : 0);
-        if (!checkBounds(afterOffset, view.bounds())) {
+        if (!checkBounds(afterOffset, view.bounds()) || !stream.reserveFilter(subscription.filter())) {
             return;
         }
         if (afterOffset >= cursor) {
@@ -194,8 +198,15 @@ final class StreamOpener {
         } else if (!stream.isClosed()) {
             long maxCursor =
                     view.bounds().requestedOffset().isPresent() && !stream.isStandby() ? afterOffset : Long.MAX_VALUE;
+            // A replica that lags or was paused takes a healthy holder for a silent one.
+            Subscription.Holder holder = view.subscription().holder();
+            boolean replacesSilentHolder = durable.consumer().standby()
+                    && holder.connection() != null
+                    && !holder.instanceId().equals(durable.consumer().instanceId());
+            var condition = new ConnectCondition(
+                    maxCursor, replacesSilentHolder ? OptionalLong.of(holder.lastAckMicros()) : OptionalLong.empty());
             this.<SubscriptionView>callFeed(
-                    (feed, callback) -> connectOrWait(feed, durable, epoch, maxCursor, callback),
+                    (feed, callback) -> connectOrWait(feed, durable, epoch, condition, callback),
                     connected -> checkCursor(durable, connected));
         }
     }
@@ -296,12 +307,12 @@ final class StreamOpener {
             Feed feed,
             StreamRequest.Durable durable,
             long expectedEpoch,
-            long maxCursor,
+            ConnectCondition condition,
             Consumer<Result<SubscriptionView>> callback) {
-        connectAtEpoch(feed, durable, expectedEpoch, maxCursor, result -> {
+        connectAtEpoch(feed, durable, expectedEpoch, condition, result -> {
             if (durable.consumer().standby()
                     && result instanceof Result.Failure<SubscriptionView>
-                    && hasOtherEpoch(feed, durable.key(), expectedEpoch)) {
+                    && (condition.lastAckMicros().isPresent() || hasOtherEpoch(feed, durable.key(), expectedEpoch))) {
                 waitForPartition(feed, durable, callback);
             } else {
                 callback.accept(result);
@@ -315,7 +326,11 @@ final class StreamOpener {
                 && isOffsetValidLocally(feed, local)
                 && findResumeRefusal(durable.consumer(), local) == null) {
             connectAtEpoch(
-                    feed, durable, local.consumerEpoch(), request.afterOffset().orElse(Long.MAX_VALUE), callback);
+                    feed,
+                    durable,
+                    local.consumerEpoch(),
+                    new ConnectCondition(request.afterOffset().orElse(Long.MAX_VALUE), OptionalLong.empty()),
+                    callback);
         } else {
             readSubscription(
                     feed,
@@ -349,14 +364,14 @@ final class StreamOpener {
             Feed feed,
             StreamRequest.Durable durable,
             long expectedEpoch,
-            long maxCursor,
+            ConnectCondition condition,
             Consumer<Result<SubscriptionView>> callback) {
         if (hasOtherEpoch(feed, durable.key(), expectedEpoch)) {
             callback.accept(createEpochRefusal());
             return;
         }
         feed.getSubscriptions()
-                .connect(durable.key(), durable.consumer(), maxCursor, () -> !sink.isConnected(), result -> {
+                .connect(durable.key(), durable.consumer(), condition, () -> !sink.isConnected(), result -> {
                     if (result instanceof Result.Failure<Subscription>(Problem problem)
                             && problem.code() == ErrorCode.CURSOR_CONFLICT) {
                         readSubscription(feed, durable, OptionalLong.of(expectedEpoch), callback);

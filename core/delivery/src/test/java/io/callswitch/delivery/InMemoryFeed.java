@@ -2,6 +2,7 @@ package io.callswitch.delivery;
 
 import com.google.protobuf.ByteString;
 import io.callswitch.calls.LiveCall;
+import io.callswitch.feed.ConnectCondition;
 import io.callswitch.feed.ConsumerIdentity;
 import io.callswitch.feed.Descendants;
 import io.callswitch.feed.EventBatch;
@@ -49,6 +50,9 @@ final class InMemoryFeed implements Feed, Subscriptions {
     final List<LiveCall> liveCalls = new ArrayList<>();
     long floorOffset;
     boolean readsStalled;
+    /** Is committed before each connect, and applied only with it. */
+    Runnable entryBeforeConnect = () -> {};
+
     int maxAckedOffsets = Integer.MAX_VALUE;
 
     private final Scheduler core;
@@ -229,15 +233,16 @@ final class InMemoryFeed implements Feed, Subscriptions {
     public void connect(
             SubscriptionKey key,
             ConsumerIdentity consumer,
-            long maxCursor,
+            ConnectCondition condition,
             BooleanSupplier isClosed,
             Consumer<Result<Subscription>> callback) {
         if (isClosed.getAsBoolean()) {
             callback.accept(Result.ofError(ErrorCode.UNAVAILABLE, "The socket has closed"));
             return;
         }
-        var connect = Operations.createConnect(consumer, NODE_ID, table.getConsumerEpoch(key))
-                .setMaxAckedOffset(maxCursor);
+        commitWithoutApplying(entryBeforeConnect);
+        var connect = Operations.setCondition(
+                Operations.createConnect(consumer, NODE_ID, table.getConsumerEpoch(key)), condition);
         submitOperation(key, Operation.newBuilder().setConnect(connect), callback);
     }
 

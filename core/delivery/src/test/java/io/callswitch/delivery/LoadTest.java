@@ -302,6 +302,27 @@ class LoadTest {
         assertThat(countPageReads(SETTINGS.maxStartingStreams())).isLessThan(1.5 * countPageReads(1));
     }
 
+    @Test
+    void refusesLargeFiltersOnlyToTheApplicationThatHasUsedItsBudget() {
+        node = new TestGateway(1, DeliverySettings.createDefault());
+        List<String> values =
+                IntStream.range(0, 1000).mapToObj(index -> "value-" + index).toList();
+        Filter filter =
+                Filter.newBuilder().addAllAgentIds(values).addAllQueues(values).build();
+        List<RecordingSink> sinks = startStreams(700, filter, Long.MAX_VALUE);
+        node.runBriefly();
+
+        assertThat(node.streamEvents(filter, 0).refusal).extracting("code").isEqualTo(ErrorCode.OVERLOADED);
+        assertThat(node.openStream(
+                                new StreamRequest.Ephemeral("crm", filter, /* startEarliest= */ false),
+                                OptionalLong.empty())
+                        .ready)
+                .isTrue();
+        sinks.forEach(RecordingSink::disconnect);
+        node.runBriefly();
+        assertThat(node.streamEvents(filter, 0).ready).isTrue();
+    }
+
     private double countPageReads(int applicationCount) {
         node = new TestGateway(1, SETTINGS);
         node.publishEvents("support", 60_000);

@@ -242,6 +242,26 @@ class StandbyTest {
                 .isFalse();
     }
 
+    @Test
+    void takesNoPartitionWhoseAcknowledgmentTheGatewayHadNotApplied() {
+        node.createSubscription(ALL);
+        RecordingSink active = connectBalanced("active", 0, /* standby= */ true);
+        RecordingSink standby = connectBalanced("standby", 0, /* standby= */ true);
+        node.simulation.runFor(4 * SECOND_MICROS);
+        node.feed.entryBeforeConnect = () -> node.feed.applyOperation(
+                KEY,
+                Operation.newBuilder()
+                        .setAcknowledge(Operation.Acknowledge.newBuilder()
+                                .setConsumerEpoch(active.consumerEpoch)
+                                .setWallMicros(1)));
+
+        node.simulation.runFor(3 * SECOND_MICROS);
+        assertThat(List.of(active, standby)).noneMatch(RecordingSink::hasEnded);
+
+        node.simulation.runFor(Subscriptions.SESSION_TIMEOUT_MICROS);
+        assertThat(standby.ready).isTrue();
+    }
+
     private void assertTakeoverAfterLastAcknowledgment(RecordingSink active) {
         RecordingSink standby = connectBalanced("standby", 0, /* standby= */ true);
         for (int count = 0; count < 15; count++) {

@@ -138,7 +138,7 @@ final class ForwardedSubscriptions implements Subscriptions {
     public void connect(
             SubscriptionKey key,
             ConsumerIdentity consumer,
-            long maxCursor,
+            ConnectCondition condition,
             BooleanSupplier isClosed,
             Consumer<Result<Subscription>> callback) {
         if (consumer.instanceId().length() > MAX_NAME_LENGTH) {
@@ -153,8 +153,8 @@ final class ForwardedSubscriptions implements Subscriptions {
                 environment.nodeId(),
                 state.get().getSubscriptionTable().getConsumerEpoch(key));
         if (environment.network().getFormats().canWriteFormat3()) {
-            connect.setResumedEpoch(consumer.resumedEpoch())
-                    .setMaxAckedOffset(maxCursor)
+            Operations.setCondition(connect, condition)
+                    .setResumedEpoch(consumer.resumedEpoch())
                     .setAdmitsHolder(true);
         }
         submitUnlessCancelled(createOperation(key).setConnect(connect).build(), isClosed, callback);

@@ -62,13 +62,13 @@ public interface Subscriptions {
      * Takes a partition under a new epoch. Fails with {@code UNAVAILABLE}, which the client may retry, if another
      * connection took it after the epoch that this replica knows now, or the same instance made a later attempt.
      *
-     * @param maxCursor with a higher cursor, fails with {@code CURSOR_CONFLICT} and has no effect. Ignored before format 3.
+     * @param condition ignored before format 3
      * @param isClosed evaluated on the core thread just before the operation is sent; true drops it
      */
     void connect(
             SubscriptionKey key,
             ConsumerIdentity consumer,
-            long maxCursor,
+            ConnectCondition condition,
             BooleanSupplier isClosed,
             Consumer<Result<Subscription>> callback);
 

@@ -39,7 +39,7 @@ record SubscriptionClient(FeedCluster cluster, String nodeId, SubscriptionKey ke
     }
 
     Consumer<Consumer<Result<Subscription>>> connect(ConsumerIdentity consumer) {
-        return callback -> getSubscriptions().connect(key, consumer, Long.MAX_VALUE, () -> false, callback);
+        return callback -> getSubscriptions().connect(key, consumer, ConnectCondition.NONE, () -> false, callback);
     }
 
     Consumer<Consumer<Result<Subscription>>> acknowledge(long epoch, long throughOffset, long... offsets) {

@@ -11,6 +11,7 @@ import io.callswitch.protocol.Result;
 import io.callswitch.testkit.LinkConditions;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -261,7 +262,8 @@ class SubscriptionsTest {
         long epoch = cluster.awaitValue(voter.connect("instance-1", 2)).consumerEpoch();
         assertThat(cluster.awaitError(voter.connect("instance-1", 1))).isEqualTo(ErrorCode.UNAVAILABLE);
         assertThat(cluster.<Subscription>awaitError(callback -> voter.getSubscriptions()
-                        .connect(voter.key(), new ConsumerIdentity("", 0), Long.MAX_VALUE, () -> true, callback)))
+                        .connect(
+                                voter.key(), new ConsumerIdentity("", 0), ConnectCondition.NONE, () -> true, callback)))
                 .isEqualTo(ErrorCode.UNAVAILABLE);
         assertThat(cluster.awaitValue(learner.get()).consumerEpoch()).isEqualTo(epoch);
     }
@@ -377,7 +379,12 @@ class SubscriptionsTest {
         cluster.awaitValue(voter.acknowledge(epoch, 2));
 
         assertThat(cluster.<Subscription>awaitError(callback -> voter.getSubscriptions()
-                        .connect(voter.key(), new ConsumerIdentity("", 0), 1, () -> false, callback)))
+                        .connect(
+                                voter.key(),
+                                new ConsumerIdentity("", 0),
+                                new ConnectCondition(1, OptionalLong.empty()),
+                                () -> false,
+                                callback)))
                 .isEqualTo(ErrorCode.CURSOR_CONFLICT);
         assertThat(cluster.awaitValue(voter.get()).consumerEpoch()).isEqualTo(epoch);
     }

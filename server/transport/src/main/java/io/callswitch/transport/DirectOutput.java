@@ -2,12 +2,14 @@ package io.callswitch.transport;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelOutboundInvoker;
 import io.netty.channel.unix.Socket;
 import io.netty.channel.unix.UnixChannel;
 import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLEngineResult;
@@ -31,6 +33,7 @@ public final class DirectOutput {
     private final @Nullable Socket socket;
     private final @Nullable SSLEngine tlsEngine;
     private @Nullable Runnable completion;
+    private @Nullable IntFunction<Runnable> deferralListener;
 
     /** The TLS handshake of {@code channel}, if any, must have finished. */
     public DirectOutput(Channel channel) {
@@ -62,6 +65,11 @@ public final class DirectOutput {
         }
     }
 
+    /** {@code listener} gets the size of each buffer that goes to the pipeline, on the event loop. Its result runs once that is sent or discarded. */
+    public void setDeferralListener(IntFunction<Runnable> listener) {
+        deferralListener = listener;
+    }
+
     /** Passes what {@link #sendBytes} left unsent to the pipeline. Must be called on the event loop. */
     public void completeSend() {
         Runnable task = completion;
@@ -77,7 +85,16 @@ public final class DirectOutput {
     }
 
     private void deferWrite(ChannelOutboundInvoker target, ByteBuf bytes) {
-        completion = () -> target.writeAndFlush(bytes, channel.voidPromise());
+        completion = () -> {
+            if (deferralListener == null) {
+                target.writeAndFlush(bytes, channel.voidPromise());
+            } else {
+                Runnable onReleased = deferralListener.apply(bytes.capacity());
+                target.writeAndFlush(bytes)
+                        .addListener(_ -> onReleased.run())
+                        .addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
+            }
+        };
     }
 
     private void sendEncrypted(Socket socket, SSLEngine engine, ByteBuf bytes) {

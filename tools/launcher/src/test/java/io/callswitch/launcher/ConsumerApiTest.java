@@ -302,6 +302,7 @@ class ConsumerApiTest {
             GET  | /v1/events?agentIds=a17           | ""                               | agentIds
             GET  | /v1/events?search=a17             | ""                               | search
             GET  | /v1/snapshot?agent=a17            | ""                               | is unknown
+            GET  | /v1/subscriptions/s/events?application=finance | ""                 | another application
             GET  | /v1/events?format=xml             | ""                               | format
             GET  | /v1/events?compression=lzma       | ""                               | compression
             GET  | /v1/events?heartbeat_ms=1         | ""                               | heartbeat_ms
@@ -318,6 +319,19 @@ class ConsumerApiTest {
 
         assertThat(problem.required("code").asString()).isEqualTo("invalid_request");
         assertThat(problem.required("detail").asString()).contains(expectedDetail);
+    }
+
+    @Test
+    void boundsTheSizeOfAnErrorReplyThatQuotesItsInput() {
+        List<JsonNode> messages = new CopyOnWriteArrayList<>();
+        sendRequest("PUT", "/v1/subscriptions/quoting", "{'filter':{'queues':['quoting']}}");
+        var socket = api.openWebSocket(GATEWAY, "/v1/subscriptions/quoting/events", messages::add);
+
+        socket.sendText("{\"" + "x".repeat(40_000) + "\":1}", true).join();
+
+        assertThat(waitForMessage(messages, "error").required("detail").asString())
+                .hasSizeLessThan(400);
+        socket.abort();
     }
 
     private RawEventStream openStream(String path) throws IOException {

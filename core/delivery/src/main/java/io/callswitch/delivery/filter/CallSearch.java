@@ -21,6 +21,7 @@ public record CallSearch(String lowerCaseText) {
         if (matchesValue(call.getCallId())
                 || matchesValue(call.getInteractionId())
                 || matchesValue(call.getConferenceId())
+                || matchesValue(call.getCaller())
                 || matchesValue(call.getFrom())
                 || matchesValue(call.getTo())
                 || matchesValue(call.getQueue())) {
@@ -35,7 +36,10 @@ public record CallSearch(String lowerCaseText) {
             }
         }
         for (Attribute attribute : call.getAttributesList()) {
-            if (matchesValue(attribute.getValueJson())) {
+            String json = attribute.getValueJson();
+            if (matchesValue(json)
+                    || (json.contains("\\")
+                            && matchesValue(json.replace("\\\"", "\"").replace("\\\\", "\\")))) {
                 return true;
             }
         }

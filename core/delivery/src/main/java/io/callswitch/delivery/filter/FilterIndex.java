@@ -7,10 +7,9 @@ import io.callswitch.protocol.proto.Event;
 import io.callswitch.protocol.proto.EventType;
 import io.callswitch.protocol.proto.RelatedCall;
 import io.callswitch.protocol.wire.WireMessage;
-import java.util.ArrayList;
+import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
 import java.util.EnumMap;
 import java.util.EnumSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -27,14 +26,14 @@ public final class FilterIndex<T> {
     private final PostingLists<T> byInteractionId;
     private final PostingLists<T> byAgentId;
     private final PostingLists<T> byQueue;
-    private final Map<EventType, List<T>> byType = new EnumMap<>(EventType.class);
+    private final Map<EventType, Set<T>> byType = new EnumMap<>(EventType.class);
 
     public FilterIndex(long hashSeed) {
         byCallId = new PostingLists<>(hashSeed);
         byInteractionId = new PostingLists<>(hashSeed);
         byAgentId = new PostingLists<>(hashSeed);
         byQueue = new PostingLists<>(hashSeed);
-        EnumSet.allOf(EventType.class).forEach(type -> byType.put(type, new ArrayList<>()));
+        EnumSet.allOf(EventType.class).forEach(type -> byType.put(type, new ObjectLinkedOpenHashSet<>()));
     }
 
     /** Indexes {@code value} by the calls that {@code matcher} follows now. Returns the action that removes it. */
@@ -83,7 +82,7 @@ public final class FilterIndex<T> {
         }
     }
 
-    private List<T> getTypeValues(EventType type) {
+    private Set<T> getTypeValues(EventType type) {
         return Objects.requireNonNull(byType.get(type));
     }
 }

@@ -21,6 +21,14 @@ public final class Filters {
         return filter.equals(Filter.getDefaultInstance());
     }
 
+    /** Counts the values of the fields that take any text. */
+    public static long countValues(Filter filter) {
+        return (long) filter.getAgentIdsCount()
+                + filter.getQueuesCount()
+                + filter.getCallIdsCount()
+                + filter.getInteractionIdsCount();
+    }
+
     /** Returns whether matching {@code filter} depends on earlier joins and splits. */
     public static boolean followsLineage(Filter filter) {
         return filter.getCallIdsCount() > 0 || filter.getInteractionIdsCount() > 0;
@@ -62,7 +70,7 @@ public final class Filters {
                             .formatted(field, values.size(), MAX_VALUE_COUNT));
         }
         for (String value : values) {
-            if (value.isEmpty() || value.length() > MAX_VALUE_LENGTH) {
+            if (value.isEmpty() || value.codePointCount(0, value.length()) > MAX_VALUE_LENGTH) {
                 throw new ProblemException(
                         ErrorCode.INVALID_REQUEST,
                         "Each value of the filter field \"%s\" must have 1 to %d characters."

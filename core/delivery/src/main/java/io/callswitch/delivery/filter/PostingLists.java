@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.callswitch.protocol.wire.Wire;
 import io.callswitch.protocol.wire.WireMessage;
 import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
@@ -13,6 +14,7 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -36,7 +38,7 @@ final class PostingLists<T> {
         final long firstWord;
         final long secondWord;
         T firstValue;
-        List<T> otherValues = List.of();
+        Set<T> otherValues = Set.of();
 
         @Nullable
         Entry<T> next;
@@ -56,8 +58,8 @@ final class PostingLists<T> {
 
     /** Returns the action that removes {@code value} again. */
     Runnable addValue(Collection<String> keys, T value) {
-        keys.forEach(key -> addToEntry(key.getBytes(UTF_8), value));
-        return () -> keys.forEach(key -> removeFromEntry(key.getBytes(UTF_8), value));
+        keys.stream().distinct().forEach(key -> addToEntry(key.getBytes(UTF_8), value));
+        return () -> keys.stream().distinct().forEach(key -> removeFromEntry(key.getBytes(UTF_8), value));
     }
 
     /** Visits the values of each element of a string field. An absent field has none. */
@@ -70,8 +72,8 @@ final class PostingLists<T> {
             Entry<T> entry = findEntry(bytes, start, end);
             if (entry != null) {
                 visitor.accept(entry.firstValue);
-                for (int index = 0; index < entry.otherValues.size(); index++) {
-                    visitor.accept(entry.otherValues.get(index));
+                if (!entry.otherValues.isEmpty()) {
+                    entry.otherValues.forEach(visitor);
                 }
             }
         }
@@ -100,7 +102,7 @@ final class PostingLists<T> {
             }
             linkEntry(new Entry<>(key, value));
         } else if (entry.otherValues.isEmpty()) {
-            entry.otherValues = new ArrayList<>(List.of(value));
+            entry.otherValues = new ObjectLinkedOpenHashSet<>(List.of(value));
         } else {
             entry.otherValues.add(value);
         }
@@ -111,7 +113,8 @@ final class PostingLists<T> {
         if (!entry.firstValue.equals(value)) {
             entry.otherValues.remove(value);
         } else if (!entry.otherValues.isEmpty()) {
-            entry.firstValue = entry.otherValues.removeFirst();
+            entry.firstValue = entry.otherValues.iterator().next();
+            entry.otherValues.remove(entry.firstValue);
         } else {
             int bucket = selectBucket(key, 0, key.length);
             List<Entry<T>> chain = listChain(buckets[bucket]);

@@ -28,4 +28,15 @@ class CallSearchTest {
     void matchesNeitherAttributeKeysNorPatterns() {
         assertThat(List.of("customer", "a1.", ".*", "a170")).noneMatch(text -> new CallSearch(text).matchesCall(CALL));
     }
+
+    @Test
+    void matchesTheCallerAndTextThatJsonEscapes() {
+        CallState call = CALL.toBuilder()
+                .setCaller("+15550199")
+                .addAttributes(Attribute.newBuilder().setKey("user").setValueJson("\"CORP\\\\jdoe \\\"JJ\\\"\""))
+                .build();
+
+        assertThat(List.of("0199", "corp\\jdoe", "jdoe \"JJ\""))
+                .allMatch(text -> new CallSearch(text).matchesCall(call));
+    }
 }

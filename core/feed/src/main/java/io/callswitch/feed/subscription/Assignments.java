@@ -53,6 +53,12 @@ public final class Assignments {
                     "Subscription '" + current.getName() + "' moved to consumer_epoch " + current.getConsumerEpoch()
                             + " while this connection was opening");
         }
+        if (connect.hasLastAckMicros() && current.getLastAckMicros() != connect.getLastAckMicros()) {
+            throw new ProblemException(
+                    ErrorCode.UNAVAILABLE,
+                    "The holder of subscription '" + current.getName()
+                            + "' acknowledged while this connection was opening");
+        }
         if (connect.hasMaxAckedOffset() && current.getAckedOffset() > connect.getMaxAckedOffset()) {
             throw new ProblemException(
                     ErrorCode.CURSOR_CONFLICT,

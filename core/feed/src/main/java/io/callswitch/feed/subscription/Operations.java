@@ -1,5 +1,6 @@
 package io.callswitch.feed.subscription;
 
+import io.callswitch.feed.ConnectCondition;
 import io.callswitch.feed.ConsumerIdentity;
 import io.callswitch.feed.SubscriptionKey;
 import io.callswitch.feed.proto.ConnectionState;
@@ -36,6 +37,13 @@ public final class Operations {
                         .setGatewayId(gatewayId)
                         .setClientAddress(consumer.address())
                         .setBalanced(consumer.balanced()));
+    }
+
+    /** Requires format 3. */
+    public static Operation.Connect.Builder setCondition(
+            Operation.Connect.Builder connect, ConnectCondition condition) {
+        condition.lastAckMicros().ifPresent(connect::setLastAckMicros);
+        return connect.setMaxAckedOffset(condition.maxCursor());
     }
 
     public static Operation.Report.Builder createReport(long consumerEpoch, @Nullable ConnectionStatus status) {

@@ -40,6 +40,10 @@ final class ConsumerConnection implements StreamSink, StreamListener {
 
     private static final int MAX_PENDING_ACKNOWLEDGMENTS = 4096;
     private static final int MAX_BUFFERED_REPLIES = 256;
+
+    /** A detail can quote its input. This bounds the size of {@link #MAX_BUFFERED_REPLIES} replies. */
+    private static final int MAX_DETAIL_LENGTH = 300;
+
     private static final long MIN_RETRY_MILLIS = 50;
     private static final long MAX_RETRY_MILLIS = 500;
 
@@ -68,7 +72,12 @@ final class ConsumerConnection implements StreamSink, StreamListener {
     private int unsentReplyCount;
 
     ConsumerConnection(
-            Exchange exchange, StreamRequest request, StreamFormat format, DeliveryLoop loop, EventWriter eventWriter) {
+            Exchange exchange,
+            StreamRequest request,
+            StreamFormat format,
+            DeliveryLoop loop,
+            EventWriter eventWriter,
+            UnreadEvents unreadEvents) {
         this.exchange = exchange;
         this.request = request;
         this.format = format;
@@ -76,6 +85,10 @@ final class ConsumerConnection implements StreamSink, StreamListener {
         this.loop = loop;
         this.eventWriter = eventWriter;
         eventOutput = exchange.createDirectOutput();
+        eventOutput.setDeferralListener(byteCount -> unreadEvents.addWrite(
+                request.source().application(),
+                byteCount,
+                () -> loop.getScheduler().execute(this::resetConnection)));
     }
 
     void open() {
@@ -290,7 +303,7 @@ final class ConsumerConnection implements StreamSink, StreamListener {
                 format.frameControl(allocator, "error", "", generator -> {
                     generator.writeNumberProperty("status", problem.code().getStatus());
                     generator.writeStringProperty("code", Json.formatEnum(problem.code()));
-                    generator.writeStringProperty("detail", problem.detail());
+                    generator.writeStringProperty("detail", Inputs.abbreviateText(problem.detail(), MAX_DETAIL_LENGTH));
                 });
         };
     }

@@ -47,6 +47,10 @@ public final class GatewayRoutes {
     private final CallHistory history;
     private final Map<Scheduler, EventWriter> eventWriters = new HashMap<>();
 
+    /** The JVM limits direct memory to the size of the heap by default. */
+    private final UnreadEvents unreadEvents =
+            new UnreadEvents(Runtime.getRuntime().maxMemory() / 2);
+
     /** The loops of {@code gateway} must run on the schedulers that serve HTTP connections. */
     public GatewayRoutes(Gateway gateway, CallHistory history) {
         this.gateway = gateway;
@@ -122,7 +126,8 @@ public final class GatewayRoutes {
                         new StreamRequest(source, offset, TimeUnit.MILLISECONDS.toMicros(heartbeatMillis)),
                         format,
                         gateway.getLoop(scheduler),
-                        Objects.requireNonNull(eventWriters.get(scheduler)))
+                        Objects.requireNonNull(eventWriters.get(scheduler)),
+                        unreadEvents)
                 .open();
         if (afterOffset.isPresent() || afterTimeMicros.isEmpty()) {
             opener.accept(afterOffset);

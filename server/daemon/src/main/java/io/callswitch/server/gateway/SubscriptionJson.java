@@ -20,6 +20,7 @@ import tools.jackson.databind.JsonNode;
 
 /** The JSON of subscriptions and acknowledgments. */
 final class SubscriptionJson {
+    private static final int MAX_QUOTED_ID_LENGTH = 64;
     private static final List<String> ACKNOWLEDGMENT_FIELDS =
             List.of("type", "partition", "consumer_epoch", "offset", "calls");
 
@@ -74,8 +75,8 @@ final class SubscriptionJson {
     /** A sequence counts the events of one call, so it means nothing for a conference or a leg. */
     private static String requireCallId(String id) {
         if (!CallIds.isCallId(id)) {
-            throw Inputs.createInvalidRequest(
-                    "Each key of \"calls\" must be the \"call_id\" of an event, not \"%.64s\".".formatted(id));
+            throw Inputs.createInvalidRequest("Each key of \"calls\" must be the \"call_id\" of an event, not \"%s\"."
+                    .formatted(Inputs.abbreviateText(id, MAX_QUOTED_ID_LENGTH)));
         }
         return id;
     }

@@ -39,6 +39,11 @@ record SubscriptionRoutes(Gateway gateway, CallHistory history, JsonArrayRespons
 
     /** Returns the key of the sender's own subscription. */
     static SubscriptionKey parseKey(Exchange exchange) {
+        String application = exchange.getQueryParameter("application");
+        if (application != null && !application.equals(exchange.getPrincipal().application())) {
+            throw Inputs.createInvalidRequest(
+                    "\"application\" can name another application only to list, read, seek or delete its subscriptions.");
+        }
         return new SubscriptionKey(exchange.getPrincipal().application(), parseName(exchange));
     }
 
