@@ -122,7 +122,7 @@ components:
     gateway: {description: A gateway's host and port., default: '127.0.0.1:7407'}
   securitySchemes:
     token: {type: http, scheme: bearer}
-    ticket: {type: httpApiKey, in: query, name: ticket, description: Only for event streams.}
+    ticket: {type: httpApiKey, in: query, name: ticket, description: Not for the command socket.}
   messages:
     event:
       payload: {$ref: '#/components/schemas/CallEvent'}

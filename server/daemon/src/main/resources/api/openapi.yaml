@@ -582,7 +582,7 @@ components:
     token:
       type: http
       scheme: bearer
-      description: An application's token. Its scopes are any of `events`, `commands`, `trunk` and `admin`.
+      description: An application's token. Its scopes are any of `events`, `commands`, `trunk`, `metrics` and `admin`.
     ticket:
       type: apiKey
       in: query
