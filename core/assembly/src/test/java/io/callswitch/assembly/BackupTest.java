@@ -463,6 +463,42 @@ class BackupTest {
         assertThatThrownBy(this::runBackup).hasMessageContaining("rolled back");
     }
 
+    @Test
+    @ExpectedFailure(bug = "J9", message = "errors after the rollback")
+    void refusesAnOffsetFromBeforeARollbackOfAllDisks() {
+        Map<String, SimulatedDisk.Backup> snapshots = new LinkedHashMap<>();
+        nodes.forEach(
+                node -> snapshots.put(node.getId(), getMachine(node).getDisk().createBackup()));
+        traffic.createCall();
+        cluster.simulation.runFor(SECOND);
+        long lostOffset = getFeed().getEndOffset();
+        nodes.forEach(node -> getMachine(node).crash());
+        cluster.simulation.runFor(SECOND);
+        snapshots.forEach(cluster::restoreDisk);
+        cluster.waitUntilServing();
+        cluster.delivered.clearEvents();
+        Stream.generate(traffic::createCall).limit(5).forEach(_ -> cluster.simulation.runFor(SECOND));
+
+        assertThat(TestStream.openAfter(cluster, lostOffset).errors)
+                .as("errors after the rollback")
+                .containsExactly(ErrorCode.CURSOR_EXPIRED);
+    }
+
+    @Test
+    @ExpectedFailure(bug = "J15", message = "second bills")
+    void billsNoLegAgainThatEndedAfterTheBackup() {
+        traffic.createCall();
+        cluster.simulation.runFor(SECOND);
+        long endOffset = runBackup().endOffset();
+        traffic.verifyAndEndCalls();
+
+        restoreCluster();
+
+        assertThat(TestStream.openAfter(cluster, endOffset).events)
+                .as("second bills")
+                .noneMatch(Event::hasBill);
+    }
+
     /** Returns the conference id. */
     private String addParticipant(String targetId) {
         Command join = traffic.createCommand(Command.Type.CONFERENCE)
