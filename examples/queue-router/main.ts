@@ -5,6 +5,7 @@ import { QueueRouter } from "./queue-router.js";
 
 const ROUTING_INTERVAL_MS = 50;
 const HISTORY_OPTIONS = { timeoutMs: 10_000 };
+const HISTORY_CONCURRENCY = 32;
 /** An agent's calls can overlap, so the newest one need not be the last that ended. */
 const RECENT_CALL_COUNT = 5;
 
@@ -18,7 +19,7 @@ const client = createClient();
 // Unfiltered, because an agent can be busy with a call of another queue.
 const snapshot = await client.getSnapshot();
 const lastBusyMsByAgentId = new Map<string, number>();
-await Promise.all([...numbersByAgentId.keys()].map((agentId) => loadLastBusyTime(agentId).catch(handleRequestError)));
+await loadLastBusyTimes([...numbersByAgentId.keys()]).catch(handleRequestError);
 const router = new QueueRouter(client, queue, numbersByAgentId, lastBusyMsByAgentId, snapshot.calls);
 let isConnected = false;
 const consumer = client.consumeEvents((event) => router.handleEvent(event), {
@@ -36,6 +37,10 @@ console.log(`Routing ${queue} to ${numbersByAgentId.size} agents`);
 setInterval(() => isConnected && router.routeCalls(), ROUTING_INTERVAL_MS);
 // A permanent failure of the stream ends the process, and a supervisor restarts it.
 await consumer.done;
+
+async function loadLastBusyTimes(agentIds: string[]): Promise<void> {
+  while (agentIds.length > 0) await Promise.all(agentIds.splice(0, HISTORY_CONCURRENCY).map(loadLastBusyTime));
+}
 
 async function loadLastBusyTime(agent_id: string): Promise<void> {
   const endTimesMs = [0];
