@@ -118,7 +118,8 @@ export class CallswitchClient {
     let page: api.JournalPage;
     do {
       const query = { after_sequence: events.at(-1)?.sequence ?? options?.afterSequence };
-      const path = appendQuery(`${formatResourcePath("calls", callId)}/events`, query);
+      // A conference id may name another call by the next page.
+      const path = appendQuery(`${formatResourcePath("calls", events[0]?.call_id ?? callId)}/events`, query);
       page = await this.sendRequest("GET", path, undefined, options);
       events.push(...page.events);
       truncated ||= page.truncated;

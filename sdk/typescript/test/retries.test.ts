@@ -58,6 +58,17 @@ test("a refusal after an unanswered attempt leaves the outcome unknown", async (
   });
 });
 
+test("continues the journal of a conference in the call of its first page", async (context) => {
+  const { client, requests } = await startMockNode(context, (response): unknown =>
+    sendJson(response, { events: [{ call_id: "c1-2", sequence: requests.length }], has_more: requests.length === 1 }),
+  );
+  await client.getJournal("f1-1");
+  assert.deepEqual(
+    requests.map(({ url }) => url.pathname),
+    ["/v1/calls/f1-1/events", "/v1/calls/c1-2/events"],
+  );
+});
+
 test("does not repeat a seek whose outcome is unknown", async (context) => {
   const { client, requests } = await startMockNode(context, (response) => response.destroy());
   await assert.rejects(client.seekSubscription("billing", { offset: 0 }), { outcome: "unknown" });

@@ -1,8 +1,9 @@
 import assert from "node:assert/strict";
+import { createServer, request as sendHttpRequest } from "node:http";
 import { join } from "node:path";
 import { after, afterEach, test } from "node:test";
 import { CallswitchClient, type NewToken } from "@callswitch/sdk";
-import { launchChromium, repeatUntilStopped, startCluster, waitUntil } from "@callswitch/testing";
+import { launchChromium, listenOnFreePort, repeatUntilStopped, startCluster, waitUntil } from "@callswitch/testing";
 
 const MARKUP = '<img src="/x" onerror="document.title=1"><b>Ada</b>';
 
@@ -72,6 +73,39 @@ test("reports a missing scope, and signs out when the token is revoked", async (
   await page.getByRole("alert").getByText(/token/).waitFor();
   await signIn(cluster.token);
   await getPanel("Nodes online").getByText("4 of 4").waitFor();
+});
+
+test("shows no error of an earlier token's drain", async () => {
+  assert.equal(await page.getByText("did not finish").count(), 0);
+});
+
+test("works behind a proxy's path prefix", async (context) => {
+  const proxy = createServer((request, response) => {
+    if (!request.url!.startsWith("/phones/")) return void response.writeHead(404).end();
+    const url = consoleUrl + request.url!.slice("/phones".length);
+    request.pipe(
+      sendHttpRequest(url, { method: request.method, headers: request.headers }, (upstream) =>
+        upstream.pipe(response.writeHead(upstream.statusCode!, upstream.headers)),
+      ).on("error", () => response.destroy()),
+    );
+  });
+  const proxiedPage = await browser.newPage();
+  context.after(async () => {
+    await proxiedPage.close();
+    proxy.close();
+  });
+  const failedUrls: string[] = [];
+  proxiedPage.on("response", (response) => response.status() === 404 && failedUrls.push(response.url()));
+
+  await proxiedPage.goto(`${await listenOnFreePort(proxy)}/phones/`);
+  assert.deepEqual(failedUrls, []);
+  await proxiedPage.getByLabel("Token").fill(cluster.token);
+  await Promise.all([
+    proxiedPage.waitForResponse(/\/metrics/),
+    proxiedPage.getByRole("button", { name: "Sign in" }).click(),
+  ]);
+  await proxiedPage.getByText("4 of 4").waitFor();
+  assert.deepEqual(failedUrls, []);
 });
 
 test("plots rates and latencies under traffic", async (context) => {
@@ -202,6 +236,65 @@ test("shows the parties and causes of an ended call", async () => {
   ]);
 });
 
+test("names only the remaining agent in the box of a live call", async () => {
+  const { call_id } = await client.createCall({ type: "incoming", trunk: "manual", from: "+15550123", to: "800" });
+  const first = await client.sendCommand(call_id, { type: "dial", to: "2041", agent_id: "first" });
+  await client.sendCommand(call_id, { type: "dial", to: "2042", agent_id: "second" });
+  await client.sendCommand(call_id, { type: "hangup", leg_id: first.leg_id });
+  await page.goto(`${consoleUrl}/#/calls?id=${call_id}`);
+  await getRow("leg.hangup").waitFor();
+  assert.equal(await getPanel("Joins and splits").locator("text").last().textContent(), "Agent second (2042)");
+});
+
+test("lists an agent's outbound call with the customer's number, and finds it with punctuation", async () => {
+  const { call_id } = await client.createCall({ type: "originate", from: "+18005550100", to: "2043", agent_id: "a19" });
+  await client.sendCommand(call_id, { type: "dial", to: "+12025550177" });
+  await page.goto(`${consoleUrl}/#/calls?search=a19`);
+  await getRow(call_id).getByText("2", { exact: true }).waitFor();
+  assert.deepEqual((await getRow(call_id).locator("td").allTextContents()).slice(1, 3), [
+    "+18005550100",
+    "+12025550177",
+  ]);
+
+  await page.getByLabel("Search calls").fill("no such call");
+  await page.getByText("Showing 0 of 0").waitFor();
+  await page.getByLabel("Search calls").fill("+1 (202) 555-0177");
+  await getRow(call_id).waitFor();
+});
+
+test("lists the customer's call before the remainder of its transfer", async () => {
+  const { call_id, leg_id } = await client.createCall({
+    type: "originate",
+    trunk: "manual",
+    to: "+15550155",
+    interaction_id: "transfer",
+  });
+  await client.sendCommand(call_id, { type: "dial", to: "2044", agent_id: "a20" });
+  const { successors } = await client.sendCommand(call_id, { type: "blind_transfer", leg_id, to: "2045" });
+  await page.goto(`${consoleUrl}/#/history?interaction_id=transfer`);
+  await getRow(successors![1]!).waitFor();
+  assert.deepEqual(await getPanel("Call history").getByRole("link").allTextContents(), [...successors!, call_id]);
+});
+
+test("repeats a search of the history at once", async () => {
+  await page.goto(`${consoleUrl}/#/history?agent_id=a20`);
+  await getRow("a20").first().waitFor();
+  const oldTable = await page.locator("table").elementHandle();
+  await getButton("Search").click();
+  // A periodic refresh keeps the table's element.
+  await oldTable.waitForElementState("hidden");
+  await getRow("a20").first().waitFor();
+});
+
+test("follows a conference id through a join", async () => {
+  const createCall = async () => (await client.createCall({ type: "originate", trunk: "manual", to: "100" })).call_id;
+  const first = await client.sendCommand(await createCall(), { type: "conference", other_call_id: await createCall() });
+  await page.goto(`${consoleUrl}/#/calls?id=${first.conference_id}`);
+  await getRow("call.joined").waitFor();
+  await client.sendCommand(first.call_id, { type: "conference", other_call_id: await createCall() });
+  await getRow("call.joined").nth(1).waitFor();
+});
+
 test("loads a long journal in steps", async () => {
   const { call_id } = await client.createCall({ type: "originate", trunk: "manual", to: "100" });
   await runConcurrently(2100, (step) => client.sendCommand(call_id, { type: "set_attributes", attributes: { step } }));
@@ -291,4 +384,11 @@ test("counts the offline calls while no majority is up", async () => {
     .getByText(/^40,00\d$/)
     .waitFor();
   await getPanel("Live calls").waitFor({ state: "detached" });
+});
+
+test("shows an ended call as ended while no majority is up", async () => {
+  await page.goto(`${consoleUrl}/#/history?agent_id=a18`);
+  await getRow("a18").getByRole("link").click();
+  await getPanel("Parties").waitFor();
+  assert.equal(await getPanel("State").textContent(), "Stateended");
 });

@@ -10,6 +10,14 @@ export class ApiError extends Error {
   }
 }
 
+/**
+ * Returns the URL of the gateway's `path`, with the prefix of a proxy if there is one.
+ * @param {string} path
+ */
+function resolvePath(path) {
+  return new URL(`..${path}`, import.meta.url);
+}
+
 export function hasToken() {
   return sessionStorage.getItem(TOKEN_KEY) !== null;
 }
@@ -34,7 +42,7 @@ export function deleteToken() {
  * @returns {Promise<T>}
  */
 export async function sendRequest(method, path, query = {}) {
-  const response = await fetch(`${path}?${new URLSearchParams(query)}`, {
+  const response = await fetch(resolvePath(`${path}?${new URLSearchParams(query)}`), {
     method,
     headers: { authorization: `Bearer ${sessionStorage.getItem(TOKEN_KEY)}` },
     signal: method === "GET" ? AbortSignal.timeout(READ_TIMEOUT_MS) : null,
@@ -56,7 +64,7 @@ function keepExactNumber(_key, value, { source } = {}) {
 }
 
 export async function fetchMetricsText() {
-  const response = await fetch("/metrics", { signal: AbortSignal.timeout(READ_TIMEOUT_MS) });
+  const response = await fetch(resolvePath("/metrics"), { signal: AbortSignal.timeout(READ_TIMEOUT_MS) });
   if (!response.ok) throw new ApiError(await response.json());
   return response.text();
 }

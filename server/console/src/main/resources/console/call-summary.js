@@ -1,7 +1,7 @@
 /** @import { Leg } from "@callswitch/sdk" */
 /** @import { Journal } from "./lineage.js" */
 
-/** @typedef {{number: string, agentId: string, ending: string}} Party */
+/** @typedef {{number: string, agentId: string, ending: string, hungUp: boolean}} Party */
 
 /**
  * Returns every leg that the loaded events of a call name.
@@ -10,10 +10,11 @@
 export function listParties({ events, successorIds }) {
   /** @type {Map<string, Party>} */
   const parties = new Map();
-  /** @type {(legId: string | undefined, leg: Pick<Leg, "direction" | "from" | "to" | "agent_id">, ending?: string) => void} */
-  const addParty = (legId = "", leg, ending = successorIds.length > 0 ? "moved to a later call" : "") => {
+  /** @type {(legId: string | undefined, leg: Pick<Leg, "direction" | "from" | "to" | "agent_id">, hangup?: string) => void} */
+  const addParty = (legId = "", leg, hangup) => {
+    const ending = hangup ?? (successorIds.length > 0 ? "moved to a later call" : "");
     const number = (leg.direction === "inbound" ? leg.from : leg.to) ?? "unknown";
-    parties.set(legId, { number, agentId: leg.agent_id ?? "", ending });
+    parties.set(legId, { number, agentId: leg.agent_id ?? "", ending, hungUp: hangup !== undefined });
   };
   for (const event of events) {
     if (event.type === "call.created" || event.type === "call.joined") {

@@ -94,7 +94,12 @@ export function createCallView(callId) {
       const journalState = journal?.closed
         ? renderStatus(getCallStatus(journal))
         : "No switch node has this call. Its id is wrong, or it closed too long ago.";
-      updateChildren(state, ...(call ? renderCall(call) : [renderPanel("State", journalState)]), ...closedPanels);
+      const usesOwnerState = call && !(call.status === "offline" && journal?.closed);
+      updateChildren(
+        state,
+        ...(usesOwnerState ? renderCall(call) : [renderPanel("State", journalState)]),
+        ...closedPanels,
+      );
     },
   };
 }
@@ -103,7 +108,7 @@ export function createCallView(callId) {
 function renderCall(call) {
   const fields = {
     Status: renderStatus(call.status),
-    Owner: `${call.owner}, epoch ${call.epoch}`,
+    Owner: call.owner ? `${call.owner}, epoch ${call.epoch}` : undefined,
     Interaction: call.interaction_id,
     Conference: call.conference_id,
     Queue: call.queue,

@@ -57,7 +57,7 @@ export function createHistoryView(search) {
       const href = `#/history?${new URLSearchParams({ ...Object.fromEntries(search), after: next_after })}`;
       footer.replaceChildren(createElement("a", { href }, "Older calls"));
     }
-    updateChildren(results, renderTable(COLUMNS, calls), footer);
+    updateChildren(results, renderTable(COLUMNS, sortSplitCalls(calls)), footer);
   }
 
   return {
@@ -65,6 +65,20 @@ export function createHistoryView(search) {
     refreshContent,
     refreshIntervalMs: REFRESH_INTERVAL_MS,
   };
+}
+
+/**
+ * The calls of one split start at the same time. This puts the one with a customer before the one with only agents.
+ * @param {CallSummary[]} calls
+ */
+function sortSplitCalls(calls) {
+  /** @param {CallSummary} call */
+  const getRank = (call) => {
+    const sourceId = call.predecessors[0];
+    const groupIndex = calls.findIndex((other) => (sourceId ? other.predecessors[0] === sourceId : other === call));
+    return 2 * groupIndex + Number(call.legs.every((leg) => leg.agent_id));
+  };
+  return [...calls].sort((first, second) => getRank(first) - getRank(second));
 }
 
 /** @param {URLSearchParams} search */
@@ -81,7 +95,9 @@ function renderForm(search) {
   form.addEventListener("submit", (event) => {
     event.preventDefault();
     const inputs = [...form.querySelectorAll("input")].filter(({ value }) => value);
+    const previousHash = location.hash;
     location.hash = `#/history?${new URLSearchParams(inputs.map(({ name, value }) => [name, value]))}`;
+    if (location.hash === previousHash) dispatchEvent(new HashChangeEvent("hashchange"));
   });
   return form;
 }

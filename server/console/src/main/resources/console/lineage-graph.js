@@ -95,7 +95,9 @@ function renderEdge(source, target) {
  */
 function renderBox({ journal, x, y }, selectedCallId) {
   const { callId, events } = journal;
-  const parties = listParties(journal);
+  const allParties = listParties(journal);
+  const remainingParties = allParties.filter(({ hungUp }) => !hungUp);
+  const parties = remainingParties.length > 0 ? remainingParties : allParties;
   const numbers = parties.filter(({ agentId }) => !agentId).map(({ number }) => number);
   const agents = parties
     .filter(({ agentId }) => agentId)

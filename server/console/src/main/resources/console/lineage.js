@@ -62,6 +62,13 @@ export class Lineage {
     // The feed has recorded a join or split of every call but the first, so their events have existed.
     if (!page) journal.truncated ||= this.journals.size > 1 && journal.events.length === 0;
     if (!page) return false;
+    // A conference id names another call after each join or split, so the journal continues under its call's id.
+    const pageCallId = page.events[0]?.call_id ?? journal.callId;
+    if (pageCallId !== journal.callId) {
+      this.journals.delete(journal.callId);
+      this.#addCall(pageCallId);
+      return false;
+    }
     journal.truncated = page.truncated || (journal.truncated && journal.events.length > 0);
     this.#remainingEventCount -= page.events.length;
     journal.events.push(...page.events);

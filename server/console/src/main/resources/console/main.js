@@ -11,8 +11,8 @@ import { createSubscriptionsView } from "./subscriptions-view.js";
 
 const DEFAULT_REFRESH_INTERVAL_MS = 1000;
 
-/** One instance, so that the plots keep their history. */
-const clusterView = createClusterView();
+/** One instance for each sign-in, so that the plots keep their history. */
+let clusterView = createClusterView();
 const staleness = new StalenessIndicator(getElement("main"), getElement("#staleness"));
 let viewController = new AbortController();
 
@@ -73,6 +73,7 @@ async function refreshUntilAborted(view, signal) {
 
 function signOut() {
   deleteToken();
+  clusterView = createClusterView();
   showCurrentView();
 }
 

@@ -14,8 +14,8 @@ const CALL_ID_SYNTAX = /^c\d+-\w+$/;
 /** @type {import("./components.js").Column<Call>[]} */
 const COLUMNS = [
   { title: "Call", render: (call) => renderCallLink(call.call_id) },
-  { title: "From", render: (call) => call.from ?? "" },
-  { title: "To", render: (call) => call.to ?? "" },
+  { title: "From", render: (call) => selectAddresses(call).from ?? "" },
+  { title: "To", render: (call) => selectAddresses(call).to ?? "" },
   { title: "Queue", render: (call) => call.queue ?? "" },
   { title: "Agents", render: (call) => call.agent_ids.join(", ") },
   { title: "Legs", render: (call) => formatCount(call.legs.length), alignRight: true },
@@ -64,4 +64,13 @@ export function createSearchView(initialText) {
     refreshContent,
     refreshIntervalMs: REFRESH_INTERVAL_MS,
   };
+}
+
+/**
+ * Prefers the leg of the customer, because the call's own addresses may be those of an agent's leg.
+ * @param {Call} call
+ */
+function selectAddresses(call) {
+  const customerLegs = call.legs.filter((leg) => !leg.agent_id);
+  return customerLegs.find((leg) => leg.direction === "inbound") ?? customerLegs[0] ?? call;
 }

@@ -43,7 +43,9 @@ final class Customers {
         }
         boolean callerDeparted = (call.isFromCustomer() || !caller.equals(call.getFrom()))
                 && call.getLegs().stream().noneMatch(leg -> leg.getPhoneNumber().equals(caller));
-        return callerDeparted ? selectNumber(call.getLegs(), command.getTo()) : caller;
+        boolean hasAgent = call.getLegs().stream().anyMatch(WireLeg::hasAgent);
+        boolean dialsFirstCustomer = hasAgent && call.getLegs().stream().noneMatch(Customers::isCustomer);
+        return callerDeparted || dialsFirstCustomer ? selectNumber(call.getLegs(), command.getTo()) : caller;
     }
 
     static boolean isCustomer(WireLeg leg) {

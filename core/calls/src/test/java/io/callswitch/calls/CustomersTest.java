@@ -12,6 +12,12 @@ class CustomersTest extends CallFixture {
     private final String customer = answerLeg(dialLeg(agent, "'to':'" + NUMBER + "'"));
 
     @Test
+    void namesCustomerWhomAgentDialsAsCaller() {
+        assertThat(node.directives.get(customer).getFrom()).isEqualTo("800");
+        assertThat(readCall(customer).get("caller").asString()).isEqualTo(NUMBER);
+    }
+
+    @Test
     void presentsCustomerToTargetOfBlindTransfer() {
         assertPresentsCustomer(sendLegCommand(customer, "'blind_transfer','to':'2042'")
                 .get("leg_id")

@@ -234,9 +234,14 @@ public final class CallswitchClient implements AutoCloseable {
                     .valueStream()
                     .map(JsonNode::asString)
                     .toList();
+            // A conference id may name another call by the next page.
             return !page.path("has_more").asBoolean()
                     ? CompletableFuture.completedFuture(new Journal(events, truncated, successorIds))
-                    : readJournalPages(callId, page.path("next_after_sequence").asLong(), events, truncated);
+                    : readJournalPages(
+                            events.get(0).getCallId(),
+                            page.path("next_after_sequence").asLong(),
+                            events,
+                            truncated);
         });
     }
 

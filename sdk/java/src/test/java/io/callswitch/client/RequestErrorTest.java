@@ -7,6 +7,7 @@ import io.callswitch.client.ScriptedNode.Exchange;
 import io.callswitch.client.model.CallswitchException;
 import io.callswitch.client.model.Command;
 import io.callswitch.client.model.Filter;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class RequestErrorTest extends ScriptedCluster {
@@ -23,6 +24,17 @@ class RequestErrorTest extends ScriptedCluster {
             assertThat(failure.getOutcome()).isEqualTo(CallswitchException.Outcome.UNKNOWN);
             assertThat(failure.getRequestId())
                     .contains(lost.getCommand().path("request_id").asString());
+        }
+    }
+
+    @Test
+    void continuesTheJournalOfAConferenceInTheCallOfItsFirstPage() throws InterruptedException {
+        try (var client = configureClient().gatewayUrls(List.of(first.getUrl())).build()) {
+            var unused = client.getJournal("f1-1", 0);
+            first.takeRequest()
+                    .respond(200, "{'has_more':true,'next_after_sequence':1,'events':[" + formatEvent(1) + "]}");
+
+            assertThat(first.takeRequest().getLine()).isEqualTo("GET /v1/calls/c-a/events?after_sequence=1");
         }
     }
 

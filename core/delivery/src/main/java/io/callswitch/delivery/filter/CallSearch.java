@@ -1,16 +1,21 @@
 package io.callswitch.delivery.filter;
 
+import io.callswitch.calls.json.Names;
 import io.callswitch.protocol.proto.Attribute;
 import io.callswitch.protocol.proto.CallState;
 import io.callswitch.protocol.proto.Leg;
 import java.util.Locale;
 
-/** Finds a text, ignoring case, within a call's ids, numbers, queue, agents and attribute values. */
-public record CallSearch(String lowerCaseText) {
+/**
+ * Finds a text, ignoring case, within a call's ids, numbers, queue, agents and attribute values.
+ *
+ * @param number the text with no punctuation but a leading plus sign, if it is a phone number
+ */
+public record CallSearch(String lowerCaseText, String number) {
     public static final CallSearch ALL = new CallSearch("");
 
-    public CallSearch {
-        lowerCaseText = lowerCaseText.toLowerCase(Locale.ROOT);
+    public CallSearch(String text) {
+        this(text.toLowerCase(Locale.ROOT), (text.startsWith("+") ? "+" : "") + Names.toComparableNumber(text));
     }
 
     public boolean matchesAll() {
@@ -21,17 +26,17 @@ public record CallSearch(String lowerCaseText) {
         if (matchesValue(call.getCallId())
                 || matchesValue(call.getInteractionId())
                 || matchesValue(call.getConferenceId())
-                || matchesValue(call.getCaller())
-                || matchesValue(call.getFrom())
-                || matchesValue(call.getTo())
+                || matchesNumber(call.getCaller())
+                || matchesNumber(call.getFrom())
+                || matchesNumber(call.getTo())
                 || matchesValue(call.getQueue())) {
             return true;
         }
         for (Leg leg : call.getLegsList()) {
             if (matchesValue(leg.getLegId())
                     || matchesValue(leg.getAgentId())
-                    || matchesValue(leg.getFrom())
-                    || matchesValue(leg.getTo())) {
+                    || matchesNumber(leg.getFrom())
+                    || matchesNumber(leg.getTo())) {
                 return true;
             }
         }
@@ -44,6 +49,10 @@ public record CallSearch(String lowerCaseText) {
             }
         }
         return false;
+    }
+
+    private boolean matchesNumber(String value) {
+        return matchesValue(value) || (!number.isEmpty() && value.contains(number));
     }
 
     private boolean matchesValue(String value) {

@@ -25,6 +25,13 @@ class CallSearchTest {
     }
 
     @Test
+    void ignoresThePunctuationOfAPhoneNumber() {
+        assertThat(List.of("+1 (555) 01-00", "555-0100", "20 41"))
+                .allMatch(text -> new CallSearch(text).matchesCall(CALL));
+        assertThat(List.of("+555-0100", "555-0101", "1-7")).noneMatch(text -> new CallSearch(text).matchesCall(CALL));
+    }
+
+    @Test
     void matchesNeitherAttributeKeysNorPatterns() {
         assertThat(List.of("customer", "a1.", ".*", "a170")).noneMatch(text -> new CallSearch(text).matchesCall(CALL));
     }

@@ -6,6 +6,7 @@ import io.callswitch.protocol.CallIds;
 import io.callswitch.protocol.ErrorCode;
 import io.callswitch.protocol.Problem;
 import io.callswitch.protocol.Result;
+import io.callswitch.protocol.proto.CallState;
 import io.callswitch.runtime.Scheduler;
 import io.callswitch.shard.CallView;
 import java.util.List;
@@ -28,10 +29,15 @@ record JournalReader(
     void readJournal(String targetId) {
         Runnable askOwner =
                 () -> readCall(targetId, view -> readKnownCall(view, view.publishedIndex(), MAX_RETRY_COUNT));
-        if (CallIds.isConferenceId(targetId)) {
+        if (!CallIds.isConferenceId(targetId)) {
+            readPage(targetId, askOwner);
+        } else if (afterSequence == 0) {
             core.execute(askOwner);
         } else {
-            readPage(targetId, askOwner);
+            responder.accept(Result.ofError(
+                    ErrorCode.INVALID_REQUEST,
+                    "after_sequence needs a call id, because the call of conference " + targetId
+                            + " changes with each join and split. Use the call_id of the event with that sequence."));
         }
     }
 
@@ -40,7 +46,10 @@ record JournalReader(
         readPage(callId, () -> {
             boolean lacksEvents = view.call().getSequence() > afterSequence;
             if (!lacksEvents || publishedIndex >= view.lastEventIndex()) {
-                var journal = new Journal(List.of(), /* hasMore= */ false, /* truncated= */ lacksEvents, List.of());
+                List<String> successors = view.call().getSuccessorsList().stream()
+                        .map(CallState.Successor::getCallId)
+                        .toList();
+                var journal = new Journal(List.of(), /* hasMore= */ false, /* truncated= */ lacksEvents, successors);
                 responder.accept(Result.of(new Lease<>(journal, () -> {})));
             } else if (retryCount > 0) {
                 core.schedule(
