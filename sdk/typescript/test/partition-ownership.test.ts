@@ -206,3 +206,44 @@ test("acknowledges while the client is at its limit of pending requests", async 
 
   assert.ok(requests.some(({ body }) => body?.offset === 1));
 });
+
+for (const mode of MODES) {
+  test(`a ${mode} consumer with a backlog and no acknowledgment due detects its successor`, async (context) => {
+    const refusal = new Latch();
+    const { client, requests } = await startMockNode(context, (response, request) => {
+      if (!request.body) return response.write(formatEvents(startStream(response, request), 2));
+      sendProblem(response, 409, "consumer_superseded", "rejected");
+      return refusal.release();
+    });
+    const timeout = setTimeout(20_000, undefined, { ref: false });
+
+    const consumer = startConsumer(client, mode, () => Promise.race([refusal.released, timeout]), {
+      standby: false,
+      ackIntervalMs: 600_000,
+    });
+
+    await assert.rejects(Promise.race([consumer.done, timeout]), { code: "consumer_superseded" });
+    assert.deepEqual(requests[1]?.body, { consumer_epoch: 1, offset: 0 });
+  });
+}
+
+test("consumes the added partitions of a subscription that was created again", async (context) => {
+  let partitionCount = 2;
+  const partitions: number[] = [];
+  const { client } = await startMockNode(context, (response, request) => {
+    if (!request.url.pathname.endsWith("/events")) return sendJson(response, { partitions: partitionCount });
+    if (!request.url.searchParams.has("partition")) return sendProblem(response, 400, "invalid_request", "rejected");
+    return startStream(response, request);
+  });
+  const consumer = startConsumer(client, "serial", () => undefined, {
+    standby: false,
+    onAssigned: ({ partition }) => void partitions.push(partition),
+  });
+  await consumer.waitUntilReady();
+
+  partitionCount = 4;
+  await waitUntil("four partitions are assigned", () => partitions.length >= 4);
+  await consumer.stop();
+
+  assert.deepEqual(partitions.sort(), [0, 1, 2, 3]);
+});

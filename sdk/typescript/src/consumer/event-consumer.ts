@@ -51,6 +51,8 @@ export class EventConsumer {
   #isDoneObserved = false;
   /** The latest stream of each partition. */
   readonly #streams = new Map<number, StreamConsumer>();
+  /** The result of `#consumePartition` for each partition that `#sharePartitions` has found. */
+  readonly #partitionRuns: Promise<void>[] = [];
   #resolveReadiness!: (connected: boolean) => void;
   readonly #readiness = new Promise<boolean>((resolve) => (this.#resolveReadiness = resolve));
   readonly #readyPartitions = new Set<number>();
@@ -120,7 +122,9 @@ export class EventConsumer {
 
   async #runStream(assignment: Assignment): Promise<void> {
     const partition = assignment.partition ?? 0;
-    const stream = new StreamConsumer(this.source, assignment, this.createDispatcher, this.options, () => {
+    const source =
+      assignment.partition === this.options.partition ? this.source : this.#watchPartitionCount(assignment.instance);
+    const stream = new StreamConsumer(source, assignment, this.createDispatcher, this.options, () => {
       if (this.#readyPartitions.add(partition).size === this.#streams.size) this.#resolveReadiness(true);
     });
     this.#streams.set(partition, stream);
@@ -151,10 +155,26 @@ export class EventConsumer {
         `Subscription ${subscription.name} has an offset for each partition. Use loadOffset instead of afterOffset`,
       );
     }
-    await Promise.all(
-      Array.from({ length: subscription.partitions }, (_, partition) =>
-        this.#consumePartition({ partition, isShared: true, instance }),
-      ),
-    );
+    this.#startPartitions(subscription.partitions, instance);
+    // The iterator includes the runs that are added meanwhile.
+    for (const run of this.#partitionRuns.values()) await run;
+  }
+
+  #startPartitions(partitionCount: number, instance: Assignment["instance"]): void {
+    for (let partition = this.#partitionRuns.length; partition < partitionCount; partition++) {
+      this.#partitionRuns.push(this.#consumePartition({ partition, isShared: true, instance }));
+    }
+  }
+
+  /** A subscription that is deleted and created again can have more partitions than this consumer shares. */
+  #watchPartitionCount(instance: Assignment["instance"]): ConsumerSource {
+    return {
+      ...this.source,
+      sendAcknowledgment: async (acknowledgment, options) => {
+        const subscription = await this.source.sendAcknowledgment!(acknowledgment, options);
+        this.#startPartitions(subscription.partitions, instance);
+        return subscription;
+      },
+    };
   }
 }

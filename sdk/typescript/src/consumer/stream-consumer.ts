@@ -44,6 +44,8 @@ export class StreamConsumer implements PartitionContext {
   #isAssigned = false;
   #hasStreamFailed = false;
   #consumerEpoch = 0;
+  /** When the stream connected or last sent an acknowledgment. */
+  #lastRequestTimeMs = 0;
   #manualAckOffset = 0;
   #requestedOffset = 0;
   /** The lowest requested offset for which `onAckRequested` was not called. */
@@ -63,7 +65,7 @@ export class StreamConsumer implements PartitionContext {
       sendAcknowledgment &&
       (async (acknowledgment, requestOptions) => {
         const { connection } = this.#stream;
-        const sendTimeMs = performance.now();
+        const sendTimeMs = (this.#lastRequestTimeMs = performance.now());
         this.#lease.limitFrom(sendTimeMs);
         const state = await sendAcknowledgment({ ...acknowledgment, partition: assignment.partition }, requestOptions);
         if (connection && connection === this.#stream.connection) this.#renewLease(sendTimeMs);
@@ -150,6 +152,7 @@ export class StreamConsumer implements PartitionContext {
         if (this.#sendAcknowledgment) this.#lease.revoke();
       },
       onConnected: (connection, requestTimeMs) => {
+        this.#lastRequestTimeMs = performance.now();
         this.#renewLease(requestTimeMs);
         // The request of a standby that has waited is too old for a lease.
         this.#keepaliveDelayController.abort();
@@ -204,7 +207,7 @@ export class StreamConsumer implements PartitionContext {
         // Once the consumer is stopping, only its last acknowledgment can fail it.
         if (!this.#stopController.signal.aborted) this.#stopWithGatewayError(error);
       }),
-      send && this.assignment.isShared && this.#sendKeepalives(send),
+      send && this.#sendKeepalives(send),
     ]);
     await (acknowledger ? this.#acknowledgeUntilStopped(acknowledger) : reading);
     await this.#dispatching;
@@ -273,16 +276,27 @@ export class StreamConsumer implements PartitionContext {
 
   /** The response also has a release request, which on the stream can wait behind a slow handler's backlog. */
   async #sendKeepalives(send: AcknowledgmentSender): Promise<void> {
-    const { signal } = this.#closeController;
+    const { isShared } = this.assignment;
+    const { signal } = isShared ? this.#closeController : this.#stopController;
     while (!signal.aborted) {
       this.#keepaliveDelayController = new AbortController();
-      await this.#sendWhileConnected(async () => {
-        const state = await send({ consumer_epoch: this.#consumerEpoch, offset: 0 }, { signal });
-        // A standby may take a partition with no recorded connection at any time.
-        if (state.release_requested || state.connected === false) this.stop();
-      }, signal);
+      if (isShared || this.#needsEpochCheck) {
+        await this.#sendWhileConnected(async () => {
+          const state = await send({ consumer_epoch: this.#consumerEpoch, offset: 0 }, { signal });
+          // A standby may take a partition with no recorded connection at any time.
+          if (isShared && (state.release_requested || state.connected === false)) this.stop();
+        }, signal);
+      }
       await waitForDelay(KEEPALIVE_INTERVAL_MS, this.#keepaliveDelayController.signal);
     }
+  }
+
+  /** A `superseded` message waits behind the backlog, so only a refused request reveals a successor. */
+  get #needsEpochCheck(): boolean {
+    return (
+      this.#dispatcher.firstPendingOffset !== undefined &&
+      performance.now() - this.#lastRequestTimeMs >= KEEPALIVE_INTERVAL_MS
+    );
   }
 
   /** Returns whether `send` succeeded. */

@@ -9,7 +9,7 @@ export function tryUseTimeSlice(): boolean {
   return performance.now() - (sliceStartMs ?? startSlice()) < TIME_SLICE_MS;
 }
 
-/** Resolves at the start of a later slice. Each slice goes to the caller that has waited longest. */
+/** Resolves during a later slice, in the order of the calls. */
 export function waitForTimeSlice(): Promise<void> {
   if (sliceStartMs === undefined) return Promise.resolve();
   return new Promise((resolve) => waiters.push(resolve));
@@ -22,10 +22,16 @@ function startSlice(): number {
 
 function endSlice(): void {
   sliceStartMs = undefined;
-  const resolveWaiter = waiters.shift();
-  if (!resolveWaiter) return;
-  startSlice();
-  resolveWaiter();
+  void wakeWaiters();
+}
+
+/** A waiter that the slice has no time for keeps its position, so that no consumer starves. */
+async function wakeWaiters(): Promise<void> {
+  while (waiters.length > 0 && tryUseTimeSlice()) {
+    waiters.shift()!();
+    // The waiter starts its handler in the microtask before this function continues.
+    await Promise.resolve();
+  }
 }
 
 /** A browser has no `setImmediate`, and throttles the timers of a background tab. */

@@ -10,7 +10,10 @@ import io.callswitch.client.consumer.StreamTransport;
 import io.callswitch.client.model.Event;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
@@ -155,6 +158,53 @@ class PartitionOwnershipTest extends ScriptedCluster {
         first.takeRequest().respond(200, "{}");
 
         assertThat(completion.join()).isEqualTo(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 4})
+    void detectsItsSuccessorWithAFullBufferAndNoAcknowledgmentDue(int parallelism) throws Exception {
+        var handlerPermit = new CompletableFuture<Void>();
+        var consumer =
+                builder.parallelism(parallelism).ackInterval(NO_PERIODIC_ACKS).start(event -> handlerPermit.join());
+        Exchange stream = first.takeRequest().startStream(7, 0);
+        try {
+            String data = "{'padding':'%s'}".formatted("x".repeat(10_000));
+            for (long offset = 1; offset <= 1000; offset++) {
+                stream.sendMessages(formatEvent(offset, "a", "leg.held", data));
+            }
+
+            Exchange keepalive = first.takeRequest();
+            assertThat(keepalive.json().path("offset").asLong(-1)).isZero();
+            refuseAck(keepalive);
+        } finally {
+            handlerPermit.complete(null);
+        }
+
+        confirmAcksUntil(consumer.getCompletion()::isDone);
+        assertThat(getFailure(consumer.getCompletion()).getCode()).isEqualTo(EventConsumer.SUPERSEDED);
+    }
+
+    @Test
+    void consumesTheAddedPartitionsOfASubscriptionThatWasCreatedAgain() throws Exception {
+        builder.transport(StreamTransport.SSE).start(this::recordEvent);
+        first.takeRequest().respondWithProblem(400, "invalid_request", "rejected");
+        first.takeRequest().respond(200, "{'name':'billing','partitions':2}");
+        Set<String> partitions = new TreeSet<>();
+
+        waitUntil(() -> {
+            while (!first.listWaitingRequests().isEmpty()) {
+                Exchange request = first.takeRequest();
+                if (request.getLine().endsWith("/acks")) {
+                    request.respond(200, "{'partitions':4}");
+                } else {
+                    partitions.addAll(request.getParameter("partition"));
+                    request.startStream(7, 0);
+                }
+            }
+            return partitions.size() >= 4;
+        });
+
+        assertThat(partitions).containsExactly("0", "1", "2", "3");
     }
 
     private void recordEvent(Event event) {

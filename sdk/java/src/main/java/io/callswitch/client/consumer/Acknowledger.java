@@ -44,6 +44,7 @@ final class Acknowledger {
 
     private long ackedOffset = EventConsumer.UNKNOWN_OFFSET;
     private long requestedOffset = EventConsumer.UNKNOWN_OFFSET;
+    private long lastPostNanos = System.nanoTime();
     private boolean earlyAckScheduled;
     private boolean posting;
 
@@ -54,6 +55,9 @@ final class Acknowledger {
 
         /** Returns each call's last finished sequence, among the events after the finished offset. */
         Map<String, Long> getHandledSequences();
+
+        /** Returns whether so many events are pending that the stream is not read. */
+        boolean isBufferFull();
 
         CompletableFuture<JsonNode> postAck(Map<String, Object> ack);
 
@@ -84,9 +88,7 @@ final class Acknowledger {
     void start() {
         scheduleRepeating(
                 Math.max(options.ackInterval().toMillis(), MIN_PERIODIC_ACK_MILLIS), this::acknowledgeProgress);
-        if (assignment.shared()) {
-            scheduleRepeating(KEEPALIVE_INTERVAL_MILLIS, this::sendKeepalive);
-        }
+        scheduleRepeating(KEEPALIVE_INTERVAL_MILLIS, assignment.shared() ? this::sendKeepalive : this::verifyEpoch);
     }
 
     /** Saves the remaining progress. An epoch stays valid after a disconnect, so that needs no stream. */
@@ -230,6 +232,15 @@ final class Acknowledger {
         }
     }
 
+    /** A {@code superseded} message waits behind the unread backlog, so only a refused request reveals a successor. */
+    private void verifyEpoch() {
+        if (stream.isReady()
+                && (owner.isBufferFull() || !lease.isValid())
+                && System.nanoTime() - lastPostNanos >= TimeUnit.MILLISECONDS.toNanos(KEEPALIVE_INTERVAL_MILLIS)) {
+            var unused = postAck(createAck("offset", 0L), 0);
+        }
+    }
+
     private CompletableFuture<Void> postFinishedOffset() {
         long offset = Math.max(0, owner.getFinishedOffset());
         return postAck(createAck("offset", offset), offset);
@@ -239,6 +250,7 @@ final class Acknowledger {
     private CompletableFuture<Void> postAck(Map<String, Object> ack, long offset) {
         long epoch = stream.getConsumerEpoch();
         long sendNanos = System.nanoTime();
+        lastPostNanos = sendNanos;
         lease.limitFrom(sendNanos);
         return CompletableFuture.allOf(owner.postAck(ack)
                 .whenCompleteAsync(

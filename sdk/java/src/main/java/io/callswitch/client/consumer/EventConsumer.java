@@ -39,6 +39,7 @@ public final class EventConsumer implements AutoCloseable {
 
     // Guarded by this.
     private @Nullable Throwable failure;
+    private int sharedPartitionCount;
     private boolean paused;
     private boolean stopping;
 
@@ -111,7 +112,12 @@ public final class EventConsumer implements AutoCloseable {
         if (stopping) {
             return new CompletableFuture<>();
         }
-        var stream = new StreamConsumer(loops.next(), access, options, assignment);
+        var stream = new StreamConsumer(
+                loops.next(),
+                access,
+                options,
+                assignment,
+                partitionCount -> handlePartitionCount(assignment, partitionCount));
         streams.add(stream);
         var unused = stream.getCompletion().whenComplete((offset, cause) -> handleStreamEnd(stream, assignment, cause));
         stream.start();
@@ -156,15 +162,28 @@ public final class EventConsumer implements AutoCloseable {
                                         "Subscription " + subscription.getName()
                                                 + " has an offset for each partition. Use offsetLoader or a seek instead of afterOffset or afterTime."));
                     } else {
-                        var lowestOffset = CompletableFuture.completedFuture(UNKNOWN_OFFSET);
-                        for (int index = 0; index < subscription.getPartitionCount(); index++) {
-                            lowestOffset = lowestOffset.thenCombine(
-                                    startStream(assignment.sharePartition(index)), EventConsumer::getLowerOffset);
-                        }
-                        var unusedReadiness = lowestOffset.thenAccept(readiness::complete);
+                        var unusedReadiness = startPartitions(assignment, subscription.getPartitionCount())
+                                .thenAccept(readiness::complete);
                     }
                     completeIfStopped();
                 });
+    }
+
+    /** A subscription that is deleted and created again can have more partitions than this consumer shares. */
+    private synchronized void handlePartitionCount(Assignment assignment, int partitionCount) {
+        if (sharedPartitionCount > 0) {
+            var unused = startPartitions(assignment, partitionCount);
+        }
+    }
+
+    /** Starts the missing streams below {@code partitionCount}, and returns the lowest offset of their readiness. */
+    private synchronized CompletableFuture<Long> startPartitions(Assignment assignment, int partitionCount) {
+        var lowestOffset = CompletableFuture.completedFuture(UNKNOWN_OFFSET);
+        while (sharedPartitionCount < partitionCount) {
+            lowestOffset = lowestOffset.thenCombine(
+                    startStream(assignment.sharePartition(sharedPartitionCount++)), EventConsumer::getLowerOffset);
+        }
+        return lowestOffset;
     }
 
     private synchronized void setPaused(boolean paused) {

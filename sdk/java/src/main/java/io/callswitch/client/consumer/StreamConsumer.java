@@ -10,6 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
@@ -26,6 +27,7 @@ final class StreamConsumer implements PartitionContext {
     private final ConsumerOptions options;
     private final Assignment assignment;
     private final ConsumerListener listener;
+    private final IntConsumer partitionCountListener;
     private final ResumingStream stream;
     private final Dispatcher dispatcher;
     private final Acknowledger acknowledger;
@@ -56,7 +58,14 @@ final class StreamConsumer implements PartitionContext {
         STOPPED
     }
 
-    StreamConsumer(EventLoop loop, GatewayAccess access, ConsumerOptions options, Assignment assignment) {
+    /** Calls {@code partitionCountListener} with the partition count in each acknowledgment's response. */
+    StreamConsumer(
+            EventLoop loop,
+            GatewayAccess access,
+            ConsumerOptions options,
+            Assignment assignment,
+            IntConsumer partitionCountListener) {
+        this.partitionCountListener = partitionCountListener;
         this.loop = loop;
         this.access = access;
         this.options = options;
@@ -322,8 +331,18 @@ final class StreamConsumer implements PartitionContext {
         }
 
         @Override
+        public boolean isBufferFull() {
+            return dispatcher.getPendingBytes() >= Dispatcher.MAX_PENDING_BYTES;
+        }
+
+        @Override
         public CompletableFuture<JsonNode> postAck(Map<String, Object> ack) {
-            return access.postAck(Objects.requireNonNull(options.subscriptionName()), ack);
+            return access.postAck(Objects.requireNonNull(options.subscriptionName()), ack)
+                    .thenApply(response -> {
+                        partitionCountListener.accept(
+                                response.path("partitions").asInt(0));
+                        return response;
+                    });
         }
 
         @Override
