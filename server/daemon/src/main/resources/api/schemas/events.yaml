@@ -174,7 +174,7 @@ CallDequeuedEvent:
         type: {type: string, const: call.dequeued}
         data: {$ref: '#/components/schemas/CallDequeuedData'}
 LegCreatedData:
-  description: Has `call` if the leg's agent is new to the call.
+  description: Has `call` if the leg's agent is new to the call, or its inbound customer has left.
   allOf:
     - $ref: '#/components/schemas/EventData'
     - $ref: '#/components/schemas/LegDetails'

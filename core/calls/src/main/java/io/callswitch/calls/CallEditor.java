@@ -44,6 +44,10 @@ final class CallEditor {
         return transition.canWriteFormat3();
     }
 
+    boolean mayLackSignals(WireLeg leg, long timeMicros) {
+        return transition.mayLackSignals(leg, timeMicros);
+    }
+
     /** Returns the time of what causes the following releases: by default now, and never after the call's expiry. */
     EndTime getReleaseCause() {
         EndTime cause = releaseCause == null ? new EndTime(getNowMicros(), false) : releaseCause;

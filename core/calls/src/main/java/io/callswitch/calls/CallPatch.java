@@ -114,9 +114,14 @@ final class CallPatch {
         return new WireCall(editor.toMessage(), call.getNumber());
     }
 
+    /** The {@code from} of an outbound leg may be the number of a departed customer, so the called number replaces it. */
     private void copyAddressesIfCustomer(WireLeg leg) {
         if (Customers.isCustomer(leg)) {
-            editor.setField(CallState.FROM_FIELD_NUMBER, leg, Leg.FROM_FIELD_NUMBER);
+            if (leg.isInbound()) {
+                editor.setField(CallState.FROM_FIELD_NUMBER, leg, Leg.FROM_FIELD_NUMBER);
+            } else {
+                editor.setField(CallState.FROM_FIELD_NUMBER, call, CallState.TO_FIELD_NUMBER);
+            }
             editor.setField(CallState.TO_FIELD_NUMBER, leg, Leg.TO_FIELD_NUMBER);
             editor.setVarint(CallState.FROM_CUSTOMER_FIELD_NUMBER, leg.isInbound() ? 1 : 0);
         }

@@ -205,6 +205,10 @@ public final class CallReducer {
         if (signalTime != null) {
             changes.setSignalTime(signalTime);
         }
+        if (signalSequence != 0
+                && Digits.revealsUnreliableClock(leg, event.getOccurredAtMicros(), event.getTimeMicros())) {
+            changes.markClockUnreliable();
+        }
         changes.finishLeg();
     }
 

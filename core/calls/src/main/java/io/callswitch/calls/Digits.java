@@ -2,6 +2,7 @@ package io.callswitch.calls;
 
 import static io.callswitch.calls.EventDraft.createLegEvent;
 
+import io.callswitch.protocol.Trunks;
 import io.callswitch.protocol.proto.Command;
 import io.callswitch.protocol.proto.Event.Reason;
 import io.callswitch.protocol.proto.EventType;
@@ -57,6 +58,8 @@ public final class Digits {
                 .setTerminator(command.getTerminator())
                 .setSensitive(command.getSensitive())
                 .setStartedAtMicros(editor.canWriteFormat3() ? editor.getNowMicros() : 0)
+                .setEarlierKeysApplied(
+                        editor.canWriteFormat3() && hasAppliedEarlierKeys(editor, leg, command.getSensitive()))
                 .setInterDigitTimeoutMs(command.getInterDigitTimeoutMs())
                 .setDeadlineMicros(editor.getNowMicros() + TimeUnit.MILLISECONDS.toMicros(timeoutMillis))
                 .build();
@@ -101,13 +104,38 @@ public final class Digits {
                 && !precedesGather(leg, occurredAtMicros, nowMicros);
     }
 
-    /** A sensitive gather tolerates no clock skew, because an earlier key would end its masking too soon. */
+    /**
+     * Returns whether a signal is the first with an impossible time since {@code leg} ran a gather of format 3. A delay can make
+     * a later wrong time possible, and a correction that is taken from a delayed signal includes the delay.
+     */
+    static boolean revealsUnreliableClock(WireLeg leg, long occurredAtMicros, long nowMicros) {
+        return !leg.hasUnreliableClock()
+                && (leg.getMaskingEndedAtMicros() != 0
+                        || leg.getCountingGather().getStartedAtMicros() != 0)
+                && SignalTime.resolveTime(leg, occurredAtMicros, nowMicros).clockCorrectionMicros()
+                        != leg.getClockCorrectionMicros();
+    }
+
+    /** The manual trunk sends no progress reports, and an assumption does not suffice for a {@code sensitive} gather. */
+    private static boolean hasAppliedEarlierKeys(CallEditor editor, WireLeg leg, boolean sensitive) {
+        return !(sensitive && leg.hasTrunk(Trunks.MANUAL))
+                && !editor.mayLackSignals(leg, editor.getNowMicros() - EndTime.MAX_UNCONFIRMED_MICROS);
+    }
+
+    /**
+     * A sensitive gather tolerates no clock skew, because an earlier key would end its masking too soon. Keys arrive in order, so
+     * none precedes the gather once one has counted.
+     */
     private static boolean precedesGather(WireLeg leg, long occurredAtMicros, long nowMicros) {
         Gather gather = leg.getCountingGather();
-        long toleranceMicros = gather.getSensitive() ? 0 : SignalTime.MAX_CLOCK_SKEW_MICROS;
-        return gather.getStartedAtMicros() <= nowMicros
-                && SignalTime.resolveTime(leg, occurredAtMicros, nowMicros).billedMicros()
-                        < gather.getStartedAtMicros() - toleranceMicros;
+        if (gather.getStartedAtMicros() > nowMicros || !gather.getDigits().isEmpty()) {
+            return false;
+        }
+        long leadMicros = gather.getStartedAtMicros()
+                - SignalTime.resolveTime(leg, occurredAtMicros, nowMicros).billedMicros();
+        return leadMicros > SignalTime.MAX_CLOCK_SKEW_MICROS
+                ? !gather.getEarlierKeysApplied()
+                : leadMicros > 0 && gather.getSensitive();
     }
 
     /** Returns whether a signal may have occurred before {@code limitMicros}, given the error of its trunk's clock. */
@@ -116,8 +144,12 @@ public final class Digits {
             return false;
         }
         SignalTime time = SignalTime.resolveTime(leg, occurredAtMicros, nowMicros);
+        boolean mayBeDelayed = nowMicros < limitMicros + MAX_UNKNOWN_DELAY_MICROS;
         if (time.clockCorrectionMicros() != leg.getClockCorrectionMicros()) {
-            return nowMicros < limitMicros + MAX_UNKNOWN_DELAY_MICROS;
+            return mayBeDelayed;
+        }
+        if (leg.hasUnreliableClock() && mayBeDelayed) {
+            return true;
         }
         boolean timedByOwner = occurredAtMicros == SignalTime.toTrunkMicros(leg, nowMicros);
         return time.billedMicros() < limitMicros + (timedByOwner ? 0 : SignalTime.MAX_CLOCK_SKEW_MICROS);

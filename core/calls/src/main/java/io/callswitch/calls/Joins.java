@@ -170,7 +170,8 @@ final class Joins {
     private static WireCall selectCallerSide(WireCall addressed, WireCall other) {
         boolean addressedOutdated = Customers.isFromDepartedCustomer(addressed);
         if (addressedOutdated != Customers.isFromDepartedCustomer(other)) {
-            return addressedOutdated ? other : addressed;
+            WireCall supervisedSource = findSupervisedSource(addressed, other);
+            return supervisedSource != null ? supervisedSource : addressedOutdated ? other : addressed;
         }
         return hasInboundLeg(other) && !hasInboundLeg(addressed) ? other : addressed;
     }

@@ -54,8 +54,10 @@ final class LegCommands {
         boolean dialsAgent = !command.getAgentId().isEmpty();
         String caller = Customers.selectCallerAfterDial(call, command);
         // An agent who dials a further customer must not present the previous customer's number.
+        boolean customerDeparted = Customers.isFromDepartedCustomer(call);
         boolean presentsCaller =
-                dialsAgent || call.getLegs().getFirst().getPhoneNumber().equals(caller);
+                (dialsAgent || call.getLegs().getFirst().getPhoneNumber().equals(caller))
+                        && !(customerDeparted && caller.equals(call.getFrom()));
         LegDraft leg = createLeg(
                 CallIds.formatLegId(call.getCallId(), call.getCreatedLegCount() + 1),
                 command,
@@ -67,7 +69,7 @@ final class LegCommands {
                         command,
                         createLegEvent(EventType.LEG_CREATED, leg.legId())
                                 .setPayload(EventPayload.ofNewLeg(leg, caller, call))
-                                .setNeedsContext(newAgent))
+                                .setNeedsContext(newAgent || customerDeparted))
                 .setLegId(leg.legId());
         CallSize.requireWithinLimits(editor.getCall());
     }

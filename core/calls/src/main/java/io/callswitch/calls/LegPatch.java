@@ -99,6 +99,10 @@ record LegPatch(WireLeg leg, WireEditor editor) {
         }
     }
 
+    void markClockUnreliable() {
+        editor.setVarint(Leg.CLOCK_UNRELIABLE_FIELD_NUMBER, 1);
+    }
+
     void finishLeg() {
         editor.finishElement();
     }

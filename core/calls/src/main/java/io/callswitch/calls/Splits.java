@@ -94,6 +94,15 @@ final class Splits {
                             transition.getNowMicros())
                     .toLeg();
             split.moved.addLegs(newLeg).setCreatedLegCount(1).setReleasePolicy(Hangups.selectReleasePolicy(command));
+            if (!Customers.isCustomer(leg)
+                    && command.getAgentId().isEmpty()
+                    && Customers.isFromDepartedCustomer(editor.getCall())) {
+                split.moved
+                        .setFrom(editor.getCall().getTo())
+                        .setTo(newLeg.getTo())
+                        .setCaller(newLeg.getTo())
+                        .clearFromCustomer();
+            }
             editor.addAgent(newLeg.getAgentId());
             newLegId = newLeg.getLegId();
         }

@@ -31,6 +31,10 @@ final class TransitionBuilder {
         return context.canWriteFormat3();
     }
 
+    boolean mayLackSignals(WireLeg leg, long timeMicros) {
+        return context.mayLackSignals(leg, timeMicros);
+    }
+
     CommandResult.Builder getResult() {
         if (result == null) {
             result = CommandResult.newBuilder();

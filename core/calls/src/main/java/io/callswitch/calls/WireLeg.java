@@ -9,7 +9,7 @@ import io.callswitch.protocol.wire.WireReader;
 
 /** An encoded {@link Leg}. */
 public final class WireLeg extends WireMessage {
-    static final int LAST_FIELD = Leg.HOLDS_INCOMPLETE_FIELD_NUMBER;
+    static final int LAST_FIELD = Leg.CLOCK_UNRELIABLE_FIELD_NUMBER;
 
     WireLeg(byte[] bytes, int fieldOffset) {
         super(bytes, fieldOffset, LAST_FIELD);
@@ -146,6 +146,10 @@ public final class WireLeg extends WireMessage {
 
     long getMaskingEndedAtMicros() {
         return getLong(Leg.MASKING_ENDED_AT_MICROS_FIELD_NUMBER);
+    }
+
+    boolean hasUnreliableClock() {
+        return hasField(Leg.CLOCK_UNRELIABLE_FIELD_NUMBER);
     }
 
     long getClockCorrectionMicros() {

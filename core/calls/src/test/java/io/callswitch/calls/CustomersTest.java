@@ -86,6 +86,56 @@ class CustomersTest extends CallFixture {
         assertThat(readCall(agent).toString()).doesNotContain("+15550100");
     }
 
+    @Test
+    void presentsCompanyNumberAfterThirdPartyHasOutlivedCustomer() {
+        sendSignal(customer, "'hangup'");
+        String inbound = createCaller();
+        joinCalls(agent, "'bridge'", inbound);
+        String thirdParty = answerLeg(dialLeg(agent, "'to':'+15550109'"));
+        sendSignal(inbound, "'hangup'");
+        sendSignal(dialLeg(agent, "'to':'+15550178'"), "'hangup'");
+        sendSignal(thirdParty, "'hangup'");
+
+        assertThat(node.directives.get(dialLeg(agent, "'to':'+15550179'")).getFrom())
+                .isEqualTo("800");
+        assertThat(readCall(agent).toString()).doesNotContain("+15550100");
+    }
+
+    @Test
+    void dropsPreviousCustomerInBlindTransferOfAgent() {
+        serveInboundCustomer();
+        sendLegCommand(agent, "'blind_transfer','to':'+15550178'");
+
+        assertThat(readCall(agent).get("caller").asString()).isEqualTo("+15550178");
+        assertThat(readCall(agent).toString()).doesNotContain("+15550100");
+    }
+
+    @Test
+    void presentsCompanyNumberToAgentAfterInboundCustomerHasLeft() {
+        serveInboundCustomer();
+
+        assertThat(node.directives.get(dialAgent(agent, "a2")).getFrom()).isEqualTo("800");
+    }
+
+    @Test
+    void presentsCompanyNumberAfterMonitorHasJoined() {
+        serveInboundCustomer();
+        String monitor = answerLeg(createLeg("'incoming','from':'2099','to':'801','agent_id':'supervisor'"));
+        joinCalls(agent, "'conference','role':'monitor'", monitor);
+
+        assertThat(node.directives.get(dialLeg(agent, "'to':'+15550178'")).getFrom())
+                .isEqualTo("800");
+    }
+
+    @Test
+    void reportsAddressesThatDialReplaces() {
+        serveInboundCustomer();
+        dialLeg(agent, "'to':'+15550178'");
+
+        assertThat(node.findValues("leg.created", "/data/call/to").getLast())
+                .isEqualTo(readCall(agent).get("to").asString());
+    }
+
     private void serveInboundCustomer() {
         sendSignal(customer, "'hangup'");
         String inbound = createCaller();

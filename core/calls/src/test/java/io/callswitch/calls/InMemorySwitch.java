@@ -40,6 +40,7 @@ final class InMemorySwitch implements CallContext {
     final Map<String, Directive> directives = new HashMap<>();
     final LiveCalls liveCalls = new LiveCalls();
     boolean expectsLateSignals;
+    boolean hasUnconfirmedTrunk;
 
     private final Map<String, CallState> followerCalls = new HashMap<>();
     private long nowMicros = START_MICROS;
@@ -54,6 +55,11 @@ final class InMemorySwitch implements CallContext {
     @Override
     public boolean canWriteFormat3() {
         return true;
+    }
+
+    @Override
+    public boolean mayLackSignals(WireLeg leg, long timeMicros) {
+        return hasUnconfirmedTrunk;
     }
 
     @Override

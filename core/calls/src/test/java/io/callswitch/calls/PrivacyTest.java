@@ -2,6 +2,8 @@ package io.callswitch.calls;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.callswitch.testing.ExpectedFailure;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -109,9 +111,64 @@ class PrivacyTest extends CallFixture {
         assertThat(node.findValues("gather.finished", "/data/digits")).containsExactly("", "2");
     }
 
+    @Test
+    void masksDelayedKeysAfterKeyWithImpossibleTime() {
+        sendLegCommand(caller, "'gather','max_digits':16,'sensitive':true");
+        sendSignalAt(caller, "'dtmf','digit':'4'", 5000);
+        node.advanceTime(1000);
+        sendLegCommand(caller, "'stop_gather'");
+        node.advanceTime(6000);
+        sendSignalAt(caller, "'dtmf','digit':'1'", 5000 - 6500);
+        node.advanceTime(60_000);
+        sendSignalAt(caller, "'dtmf','digit':'2'", 5000);
+
+        assertThat(node.findValues("dtmf.received", "/data/digit")).containsExactly("X", "X", "2");
+    }
+
+    @Test
+    void masksDelayedKeysAfterClockCorrectionFromDelayedSignal() {
+        sendLegCommand(caller, "'hold'");
+        sendLegCommand(caller, "'gather','max_digits':16,'sensitive':true");
+        node.advanceTime(2000);
+        sendLegCommand(caller, "'stop_gather'");
+        node.advanceTime(6000);
+        sendSignalAt(caller, "'unhold'", -60_000 - 8000);
+        sendSignalAt(caller, "'dtmf','digit':'4'", -60_000 - 7800);
+        sendSignalAt(caller, "'speech','text':'four'", -60_000 - 7700);
+
+        assertThat(node.findValues("dtmf.received", "/data/digit")).containsExactly("X");
+        assertThat(node.findValues("speech.transcribed", "/data/text")).containsExactly("X");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false,2500,12345", "false,5000,12345", "true,2500,XXXXX", "true,5000,XXXXX"})
+    void collectsKeysDespiteSlowTrunkClock(boolean sensitive, long clockLagMillis, String expectedDigits) {
+        assertThat(gatherWithSlowClock(sensitive, clockLagMillis)).containsExactly(expectedDigits);
+    }
+
+    @Test
+    @ExpectedFailure(bug = "cluster-1", message = "digits of the sensitive gather")
+    void collectsFirstSensitiveKeyDespiteSlightlySlowTrunkClock() {
+        assertThat(gatherWithSlowClock(/* sensitive= */ true, 400))
+                .as("digits of the sensitive gather")
+                .containsExactly("XXXXX");
+    }
+
+    private List<String> gatherWithSlowClock(boolean sensitive, long clockLagMillis) {
+        node.advanceTime(6000);
+        sendLegCommand(caller, "'gather','max_digits':6,'terminator':'#','sensitive':" + sensitive);
+        node.advanceTime(100);
+        for (char key : "12345#".toCharArray()) {
+            sendSignalAt(caller, "'dtmf','digit':'" + key + "'", -clockLagMillis);
+            node.advanceTime(500);
+        }
+        return node.findValues("gather.finished", "/data/digits");
+    }
+
     @ParameterizedTest
     @CsvSource({"'#',true,2000,XXXX", "'#',true,100,XXXX", "9,true,100,XXXX", "9,false,2000,1234"})
     void ignoresKeyThatPrecedesGather(String key, boolean sensitive, long delayMillis, String expectedDigits) {
+        node.hasUnconfirmedTrunk = delayMillis > 1000;
         node.advanceTime(5000);
         sendLegCommand(caller, "'gather','max_digits':4,'terminator':'#','sensitive':" + sensitive);
         sendSignalAt(caller, "'dtmf','digit':'" + key + "'", -delayMillis);

@@ -115,6 +115,16 @@ public final class CallSummary {
             case CALL_JOINED -> setStart(event, listCallIds(event.getSourcesList()));
             case LEG_CREATED -> {
                 caller = event.getNewLeg().getCaller();
+                if (event.hasCallContext()) {
+                    CallState call = event.getCallContext();
+                    start = new Start(
+                            start.timeMicros(),
+                            start.reason(),
+                            call.getFrom(),
+                            call.getTo(),
+                            start.conferenceId(),
+                            start.predecessors());
+                }
                 putLiveLeg(event.getLegId(), event.getNewLeg().getLeg());
             }
             case LEG_ANSWERED -> {

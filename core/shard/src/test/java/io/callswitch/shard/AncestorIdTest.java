@@ -95,6 +95,29 @@ class AncestorIdTest {
     }
 
     @Test
+    void repeatsNoCommandOfOverflowedConferenceInAnotherConference() {
+        activateFormat3();
+        String firstId = joinCalls(cluster.createCallIn(0).getCallId(), cluster.createCallIn(0))
+                .getConferenceId();
+        var dial = cluster.createCommand(Command.Type.DIAL).setTo("200");
+        String legId = cluster.sendCommand(firstId, dial).awaitValue().getLegId();
+        var hangup = cluster.createCommand(Command.Type.HANGUP).setLegId(legId);
+        cluster.sendCommand(firstId, hangup).awaitValue();
+        runCommands(firstId, createUpdates(17_000));
+        joinCalls(firstId, cluster.createCallIn(0));
+        CommandResult first =
+                cluster.sendCommand(firstId, cluster.createUpdate()).awaitValue();
+        String secondId = joinCalls(cluster.createCallIn(3).getCallId(), cluster.createCallIn(3))
+                .getConferenceId();
+        CommandResult merged = joinCalls(secondId, first);
+
+        assertThat(cluster.sendCommand(secondId, dial).awaitError()).isEqualTo(ErrorCode.REQUEST_EXPIRED);
+        assertThat(cluster.sendCommand(merged.getCallId(), hangup).awaitError()).isEqualTo(ErrorCode.REQUEST_EXPIRED);
+        cluster.sendCommand(secondId, cluster.createCommand(Command.Type.HANGUP))
+                .awaitValue();
+    }
+
+    @Test
     void storesNoAncestorIdsInFormat2() throws IOException {
         joinCalls(
                 cluster.createCallIn(0).getCallId(),
