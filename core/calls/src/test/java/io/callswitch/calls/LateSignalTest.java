@@ -3,6 +3,7 @@ package io.callswitch.calls;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.callswitch.testing.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -15,6 +16,21 @@ import tools.jackson.databind.JsonNode;
 class LateSignalTest extends CallFixture {
     LateSignalTest() {
         node.expectsLateSignals = true;
+    }
+
+    @Test
+    @ExpectedFailure(bug = "changes-1", message = "hold_ms")
+    void billsPromptHoldOfTrunkWithSlowClock() {
+        String caller = createLeg("'incoming','from':'+15550100','to':'800'");
+        node.advanceTime(4_000);
+        sendLegCommand(caller, "'answer'");
+        node.advanceTime(2_000);
+        sendSignalAt(caller, "'hold'", -3_000);
+        node.advanceTime(12_000);
+        sendSignalAt(caller, "'unhold'", -3_000);
+        sendSignal(caller, "'hangup'");
+
+        assertThat(getMillis(caller, "hold_ms")).as("hold_ms").isBetween(9_000L, 15_000L);
     }
 
     @Test

@@ -21,6 +21,16 @@ class ShardKnownIssuesTest {
     private final CommandResult call = cluster.createCallIn(0);
 
     @Test
+    void runsCommandOnManualLegAtOnceAfterHandoff() {
+        cluster.runFor(5 * SECOND);
+        long startMicros = cluster.simulation.getNowMicros();
+        cluster.moveOwner(0);
+        cluster.runFor(SECOND / 10);
+        runCommand(cluster.createCommand(Command.Type.ENQUEUE).setQueue("sales"));
+        assertThat(cluster.simulation.getNowMicros() - startMicros).isLessThan(SECOND);
+    }
+
+    @Test
     @ExpectedFailure(bug = "J7", message = "REQUEST_EXPIRED")
     void returnsOutcomeOfDroppedUuidV7() {
         var update = cluster.createUpdate().setRequestId(cluster.createUuidV7(0));

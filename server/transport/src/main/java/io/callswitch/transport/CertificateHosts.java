@@ -28,6 +28,10 @@ final class CertificateHosts {
         }
         hosts.clear();
         hosts.addAll(newHosts);
+        if (hosts.size() > 1) {
+            // Every generated certificate has this name.
+            hosts.remove("localhost");
+        }
     }
 
     private static boolean overlaps(String first, String second) {

@@ -26,8 +26,8 @@ class ProvidedCertificateTest {
 
     @Test
     void keepsItsCertificateWhenTheNewOneIsForAnotherHost() throws IOException {
-        TlsFiles files = issueCertificate("first", "a.example");
-        TlsFiles foreign = issueCertificate("first", "b.example");
+        TlsFiles files = issueCertificate("first", "a.example", "localhost");
+        TlsFiles foreign = issueCertificate("first", "b.example", "localhost");
         TlsFiles wildcard = issueCertificate("first", "*.example", "c.test");
         try (var reloader = new FileReloader()) {
             Supplier<TlsIdentity> identity = TlsIdentity.watchFiles(reloader, files, ClientAuth.NONE);

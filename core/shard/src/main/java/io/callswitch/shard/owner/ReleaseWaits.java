@@ -79,10 +79,16 @@ final class ReleaseWaits {
         }
         // The other commands discard no answer and no digit of a gather, so they need no round trip to a healthy trunk.
         boolean exact = command.getType() == Command.Type.HANGUP || command.getType() == Command.Type.STOP_GATHER;
-        long timeMicros =
-                request.assignFirstRun(proposer.getNowMicros()) - (exact ? 0 : EndTime.MAX_UNCONFIRMED_MICROS);
-        return waitForSignals(
-                addressed, EndTime.listUnconfirmedLegs(call, timeMicros, proposer), request.getRequest(), task);
+        long firstRunMicros = request.assignFirstRun(proposer.getNowMicros());
+        List<WireLeg> legs = EndTime.listUnconfirmedLegs(
+                call, firstRunMicros - (exact ? 0 : EndTime.MAX_UNCONFIRMED_MICROS), proposer);
+        if (!legs.isEmpty()) {
+            // For the manual trunk, the earlier time could fall before a handoff and count as part of an outage.
+            legs = legs.stream()
+                    .filter(leg -> !leg.hasTrunk(Trunks.MANUAL) || proposer.mayLackSignals(leg, firstRunMicros))
+                    .toList();
+        }
+        return waitForSignals(addressed, legs, request.getRequest(), task);
     }
 
     /** Returns false if no signal of {@code unconfirmedLegs} can be expected. Otherwise {@code task} is queued or refused. */
