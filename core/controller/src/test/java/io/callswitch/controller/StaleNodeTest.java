@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.callswitch.protocol.Result;
 import io.callswitch.protocol.proto.Scope;
 import io.callswitch.protocol.proto.TokenRecord;
+import io.callswitch.testing.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -74,6 +75,20 @@ class StaleNodeTest {
         cluster.simulation.getNetwork().isolate("switch-6");
         cluster.simulation.runFor(5_000_000);
         assertThat(getTokens(6).isComplete()).isFalse();
+    }
+
+    @Test
+    @ExpectedFailure(bug = "sdk-2", message = "rejects the new token")
+    void rejectsNoTokenThatWasCreatedDuringItsPause() {
+        TokenRegistry tokens = getTokens(6);
+        cluster.getMachine(6).pause();
+        cluster.simulation.runFor(2_000_000);
+        requireSuccess(callback -> cluster.getAdmin(4).addToken(createToken("new"), callback));
+        cluster.getMachine(6).resume();
+
+        assertThat(tokens.isComplete() && tokens.authenticate("new") == null)
+                .as("rejects the new token")
+                .isFalse();
     }
 
     private TokenRegistry getTokens(int number) {
