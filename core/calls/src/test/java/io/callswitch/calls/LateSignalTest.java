@@ -19,6 +19,32 @@ class LateSignalTest extends CallFixture {
     }
 
     @Test
+    @ExpectedFailure(bug = "calls-2", message = "talk_ms")
+    void endsDialedLegAtUndeliveredHangupOfCaller() {
+        String caller = createCaller();
+        String agent = answerLeg(dialAgent(caller, "a"));
+        node.advanceTime(20_000);
+        sendSignal(agent, "'hangup'");
+        sendSignalAt(caller, "'hangup'", -12_000);
+
+        assertThat(getMillis(agent, "talk_ms")).as("talk_ms").isEqualTo(8_000);
+    }
+
+    @Test
+    @ExpectedFailure(bug = "core-4", message = "recorded duration")
+    void endsRecordingAtUndeliveredHangup() {
+        String caller = createCaller();
+        sendCommand(caller, "'start_recording'");
+        node.advanceTime(20_000);
+        sendCommand(caller, "'stop_recording'");
+        sendSignalAt(caller, "'hangup'", -12_000);
+
+        assertThat(node.findValues("recording.stopped", "/data/duration_ms"))
+                .as("recorded duration")
+                .containsExactly("8000");
+    }
+
+    @Test
     @ExpectedFailure(bug = "changes-1", message = "hold_ms")
     void billsPromptHoldOfTrunkWithSlowClock() {
         String caller = createLeg("'incoming','from':'+15550100','to':'800'");

@@ -41,6 +41,20 @@ class PrivacyTest extends CallFixture {
     }
 
     @Test
+    @ExpectedFailure(bug = "cluster-3", message = "delayed keys")
+    void masksDelayedKeyOfFastClockThatNoSignalHasRevealed() {
+        sendLegCommand(caller, "'gather','max_digits':16,'sensitive':true");
+        node.advanceTime(1000);
+        sendLegCommand(caller, "'stop_gather'");
+        node.advanceTime(6000);
+        sendSignalAt(caller, "'dtmf','digit':'1'", 5000 - 6500);
+
+        assertThat(node.findValues("dtmf.received", "/data/digit"))
+                .as("delayed keys")
+                .containsExactly("X");
+    }
+
+    @Test
     void countsInterDigitTimeoutFromEachDigit() {
         sendLegCommand(caller, "'gather','max_digits':4,'sensitive':true,'inter_digit_timeout_ms':100");
         node.advanceTime(1000);

@@ -1,0 +1,6 @@
+# A successor answers 410 instead of the first outcome (open)
+
+- **Found by:** a review of the journal (a model).
+- **Cause:** It inherits a bounded number of outcomes.
+- **Open:** [calls-6](calls-6-successor-repeated-commands.md) has the fix of repeated effects, and the rejected designs.
+- **Test:** The expected failure `ShardKnownIssuesTest.returnsOutcomeOfDroppedUuidV7`
