@@ -72,7 +72,7 @@ class Fixture {
     type,
     epoch: 2,
     owner: "switch-1",
-    time: "",
+    time: "2027-01-08T09:00:00Z",
     interaction_id: "audit-1",
     data: {},
     ...fields,

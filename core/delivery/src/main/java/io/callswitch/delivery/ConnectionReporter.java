@@ -133,11 +133,11 @@ final class ConnectionReporter {
 
     /** A balanced consumer relies on the whole session timeout after its last acknowledgment. */
     private boolean checkTimeout(Subscription partition, long nowMicros) {
-        return partition.consumerEpoch() < firstLocalEpoch
-                        && !Objects.requireNonNull(partition.holder().connection())
-                                .getBalanced()
-                ? nowMicros >= restartDeadlineMicros
-                : sessionTimers.checkTimeout(partition, nowMicros);
+        if (partition.consumerEpoch() < firstLocalEpoch
+                && !Objects.requireNonNull(partition.holder().connection()).getBalanced()) {
+            return nowMicros >= restartDeadlineMicros;
+        }
+        return sessionTimers.checkTimeout(partition, nowMicros);
     }
 
     /** A stall counts once two consecutive samples have one, so a brief stall costs the feed no operation. */

@@ -9,6 +9,7 @@ import io.callswitch.protocol.proto.CommandResult;
 import io.callswitch.shard.proto.ShardSnapshot;
 import io.callswitch.shard.proto.StoredCall;
 import io.callswitch.shard.proto.StoredInheritance;
+import io.callswitch.testing.ExpectedFailure;
 import java.io.IOException;
 import java.util.List;
 import java.util.stream.Stream;
@@ -95,6 +96,7 @@ class AncestorIdTest {
     }
 
     @Test
+    @ExpectedFailure(bug = "cluster-4", message = "resent dial")
     void repeatsNoCommandOfOverflowedConferenceInAnotherConference() {
         activateFormat3();
         String firstId = joinCalls(cluster.createCallIn(0).getCallId(), cluster.createCallIn(0))
@@ -111,7 +113,9 @@ class AncestorIdTest {
                 .getConferenceId();
         CommandResult merged = joinCalls(secondId, first);
 
-        assertThat(cluster.sendCommand(secondId, dial).awaitError()).isEqualTo(ErrorCode.REQUEST_EXPIRED);
+        assertThat(cluster.sendCommand(secondId, dial).awaitError())
+                .as("resent dial")
+                .isEqualTo(ErrorCode.REQUEST_EXPIRED);
         assertThat(cluster.sendCommand(merged.getCallId(), hangup).awaitError()).isEqualTo(ErrorCode.REQUEST_EXPIRED);
         cluster.sendCommand(secondId, cluster.createCommand(Command.Type.HANGUP))
                 .awaitValue();

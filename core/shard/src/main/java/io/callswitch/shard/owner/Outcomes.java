@@ -97,7 +97,7 @@ final class Outcomes {
         if (outcome == null) {
             outcome = state.getInheritedOutcomes()
                     .findOutcome(applied, key, request.getFingerprint(), addressesConference);
-            if (outcome == null && applied.hasAncestorIds() && handleAncestorCommand(task, applied, call)) {
+            if (outcome == null && applied.hasAncestorIds() && handleAncestorCommand(task, applied)) {
                 return true;
             }
             if (outcome == null && state.getGenerations().mayLackOutcomes(callNumber)) {
@@ -133,7 +133,7 @@ final class Outcomes {
     }
 
     /** Returns false unless an ancestor of {@code call} may have run a command whose request id is no UUIDv7. Then {@code task} is answered. */
-    private boolean handleAncestorCommand(RequestTask task, CallRecord call, WireCall proposed) {
+    private boolean handleAncestorCommand(RequestTask task, CallRecord call) {
         ShardRequest request = task.getRequest();
         if (RequestIds.parseTimeMicros(request.getCommand().getRequestId()) > 0) {
             return false;
@@ -145,13 +145,10 @@ final class Outcomes {
             task.sendReply(new Reply.Forward(ancestorId));
             return true;
         }
-        // A hangup cannot take effect twice, and a call must always be able to end. One for an absent leg may have
-        // succeeded.
-        String legId = request.getCommand().getLegId();
-        if ((request.getCommand().getType() == Command.Type.HANGUP
-                        && (legId.isEmpty() || proposed.findLeg(legId) != null))
+        // A hangup cannot take effect twice, and a call must always be able to end.
+        if (request.getCommand().getType() == Command.Type.HANGUP
                 || !state.getInheritedOutcomes()
-                        .mayLackAncestorIds(call, request.getTargetId(), proposer.getClockMicros())) {
+                        .mayLackAncestorIds(call, request.addressesConference(), proposer.getClockMicros())) {
             return false;
         }
         reportExpiry(

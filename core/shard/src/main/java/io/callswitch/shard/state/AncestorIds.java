@@ -53,11 +53,8 @@ record AncestorIds(ByteString encoded) {
                 .setHashes(hashes.toByteString())
                 .setClosedAtMicros(clockMicros)
                 .setHasCallCommands(hasCallCommands);
-        return new AncestorIds(StoredAncestorIds.newBuilder()
-                .addAncestors(ancestor)
-                .setConferenceId(call.wrapState().getConferenceId())
-                .build()
-                .toByteString());
+        return new AncestorIds(
+                StoredAncestorIds.newBuilder().addAncestors(ancestor).build().toByteString());
     }
 
     /** Returns the ancestors of {@code parts} that have not expired by {@code clock}, as far as they fit. */
@@ -67,15 +64,9 @@ record AncestorIds(ByteString encoded) {
         var ancestors = new ArrayList<StoredAncestor>();
         long overflowMicros = 0;
         long callOverflowMicros = 0;
-        String conferenceId = "";
         for (AncestorIds part : parts) {
             if (!part.encoded.isEmpty()) {
                 StoredAncestorIds stored = Messages.parseMessage(StoredAncestorIds.parser(), part.encoded);
-                if (conferenceId.isEmpty()) {
-                    conferenceId = stored.getConferenceId();
-                } else if (!conferenceId.equals(stored.getConferenceId())) {
-                    stored = convertToCallCommands(stored);
-                }
                 ancestors.addAll(stored.getAncestorsList());
                 overflowMicros = Math.max(overflowMicros, stored.getOverflowMicros());
                 callOverflowMicros = Math.max(callOverflowMicros, stored.getCallOverflowMicros());
@@ -112,17 +103,7 @@ record AncestorIds(ByteString encoded) {
         }
         merged.setOverflowMicros(overflowMicros <= cutoffMicros ? 0 : Math.min(overflowMicros, nowMicros));
         merged.setCallOverflowMicros(callOverflowMicros <= cutoffMicros ? 0 : Math.min(callOverflowMicros, nowMicros));
-        if (merged.getAncestorsCount() > 0 || merged.getOverflowMicros() != 0) {
-            merged.setConferenceId(conferenceId);
-        }
         return new AncestorIds(merged.build().toByteString());
-    }
-
-    /** Returns {@code stored} for a lineage whose conference does not store the outcomes of these ancestors. */
-    private static StoredAncestorIds convertToCallCommands(StoredAncestorIds stored) {
-        StoredAncestorIds.Builder converted = stored.toBuilder().setCallOverflowMicros(stored.getOverflowMicros());
-        converted.getAncestorsBuilderList().forEach(ancestor -> ancestor.setHasCallCommands(true));
-        return converted.build();
     }
 
     static long hashCommand(long key, int fingerprint, boolean rejected) {
@@ -155,15 +136,13 @@ record AncestorIds(ByteString encoded) {
     /**
      * Returns whether an ancestor that closed after {@code cutoffMicros} was omitted.
      *
-     * @param targetId the addressed id. The commands to a conference id do not matter for that id, which stores their outcomes.
+     * @param addressesConference whether only commands to call ids matter, because a conference stores its own outcomes
      */
-    boolean hasOverflowed(String targetId, long cutoffMicros) {
+    boolean hasOverflowed(boolean addressesConference, long cutoffMicros) {
         WireReader input = WireReader.wrapContent(encoded);
         long overflowMicros = input.readFixed64(StoredAncestorIds.OVERFLOW_MICROS_FIELD_NUMBER);
         long callOverflowMicros = input.readFixed64(StoredAncestorIds.CALL_OVERFLOW_MICROS_FIELD_NUMBER);
-        input.readFieldsBefore(StoredAncestorIds.CONFERENCE_ID_FIELD_NUMBER);
-        boolean storesOwnOutcomes = targetId.equals(input.readString(StoredAncestorIds.CONFERENCE_ID_FIELD_NUMBER));
-        return (storesOwnOutcomes ? callOverflowMicros : overflowMicros) > Math.max(0, cutoffMicros);
+        return (addressesConference ? callOverflowMicros : overflowMicros) > Math.max(0, cutoffMicros);
     }
 
     /** Returns the form for a call that ends at {@code clockMicros}. */

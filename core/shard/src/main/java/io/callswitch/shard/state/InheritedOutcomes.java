@@ -65,8 +65,10 @@ public final class InheritedOutcomes {
     }
 
     /** Returns whether {@link #findAncestorId} may miss an outcome that is still stored at {@code clockMicros}. */
-    public boolean mayLackAncestorIds(CallRecord call, String targetId, long clockMicros) {
-        return call.getInheritance().ancestorIds().hasOverflowed(targetId, clock.getOutcomeCutoffMicros(clockMicros));
+    public boolean mayLackAncestorIds(CallRecord call, boolean addressesConference, long clockMicros) {
+        return call.getInheritance()
+                .ancestorIds()
+                .hasOverflowed(addressesConference, clock.getOutcomeCutoffMicros(clockMicros));
     }
 
     /** Returns the encoded inheritance that {@code source} passes to a successor in another shard. */
