@@ -12,6 +12,7 @@ import io.callswitch.protocol.proto.TokenRecord;
 import io.callswitch.replication.GroupGenesis;
 import io.callswitch.replication.recovery.RecoveryState;
 import io.callswitch.runtime.Disk;
+import io.callswitch.runtime.Release;
 import io.callswitch.storage.Storage;
 import io.callswitch.storage.StorageSettings;
 import io.callswitch.storage.WalStorage;
@@ -52,7 +53,7 @@ public final class Genesis {
             ControllerGenesis controller,
             @Nullable RestoredCluster restored,
             RandomGenerator random) {
-        this.controller = controller;
+        this.controller = controller.withActiveFormat(Release.CURRENT.maxFormat());
         this.restored = restored;
         this.random = random;
         nodes.forEach(node -> storageIds.put(node.getId(), random.nextLong(1, Long.MAX_VALUE)));

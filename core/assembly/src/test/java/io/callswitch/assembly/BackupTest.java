@@ -37,6 +37,7 @@ import io.callswitch.protocol.proto.Scope;
 import io.callswitch.protocol.proto.TokenRecord;
 import io.callswitch.replication.ReplicationSettings;
 import io.callswitch.runtime.Messages;
+import io.callswitch.runtime.Release;
 import io.callswitch.storage.StorageSettings;
 import io.callswitch.testing.ExpectedFailure;
 import io.callswitch.testkit.MessageInterceptor;
@@ -64,6 +65,15 @@ class BackupTest {
     private final List<ClusterNode> nodes =
             cluster.getEntryNode().getController().getNodes();
     private int requestCount;
+
+    @Test
+    void startsARestoredClusterInTheNewestFormat() {
+        runBackup();
+        startRestoredNodes();
+        cluster.simulation.runUntil(() -> getController().getState().getVersion() > 0, 10 * SECOND);
+
+        assertThat(getController().getState().getActiveFormat()).isEqualTo(Release.CURRENT.maxFormat());
+    }
 
     @Test
     void restoresABackupTakenUnderLoadTwiceAndReusesNothing() {

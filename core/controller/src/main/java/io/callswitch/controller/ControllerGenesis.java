@@ -27,6 +27,16 @@ public final class ControllerGenesis {
                 .build();
     }
 
+    private ControllerGenesis(ControllerChange firstChange) {
+        this.firstChange = firstChange;
+    }
+
+    /** Returns the same state, with {@code format} active from the start. */
+    public ControllerGenesis withActiveFormat(int format) {
+        return new ControllerGenesis(
+                firstChange.toBuilder().setActiveFormat(format).build());
+    }
+
     /** Returns {@code storedValues}, with the explicit values of {@code overrides} in place of theirs. */
     public static List<SettingValue> overrideSettings(List<SettingValue> storedValues, ClusterSettings overrides) {
         return SettingsRegistry.mergeValues(storedValues, SettingsRegistry.encodeValues(overrides));
