@@ -70,9 +70,10 @@ class BackupTest {
     void startsARestoredClusterInTheNewestFormat() {
         runBackup();
         startRestoredNodes();
-        cluster.simulation.runUntil(() -> getController().getState().getVersion() > 0, 10 * SECOND);
+        Controller controller = cluster.getNode("gateway-1").getController();
+        cluster.simulation.runUntil(() -> controller.getState().getVersion() > 0, 10 * SECOND);
 
-        assertThat(getController().getState().getActiveFormat()).isEqualTo(Release.CURRENT.maxFormat());
+        assertThat(controller.getState().getActiveFormat()).isEqualTo(Release.CURRENT.maxFormat());
     }
 
     @Test

@@ -58,6 +58,10 @@ final class HistoryIndex {
         return runs;
     }
 
+    boolean hasDirectory() {
+        return files.hasDirectory();
+    }
+
     /** Adopts the feed's generation and retention floor. The first call reads the files. */
     void updateBounds(Generation feedGeneration, long feedFloorOffset) {
         Generation previousGeneration = generation;

@@ -42,8 +42,12 @@ final class IndexFiles {
         this.disk = disk;
     }
 
+    boolean hasDirectory() {
+        return disk.exists(DIRECTORY);
+    }
+
     List<String> listFiles() {
-        return disk.exists(DIRECTORY) ? disk.listDirectory(DIRECTORY) : List.of();
+        return hasDirectory() ? disk.listDirectory(DIRECTORY) : List.of();
     }
 
     /** Makes the content durable, but not the name. */

@@ -12,7 +12,6 @@ import io.callswitch.runtime.Metrics;
 import io.callswitch.runtime.Scheduler;
 import io.callswitch.runtime.Worker;
 import java.io.UncheckedIOException;
-import java.nio.file.NoSuchFileException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -209,7 +208,7 @@ final class IndexUpdater implements FeedListener {
         } catch (IndexFiles.CorruptIndexException exception) {
             result = discardIndex(exception);
         } catch (UncheckedIOException exception) {
-            if (!(exception.getCause() instanceof NoSuchFileException)) {
+            if (index.hasDirectory()) {
                 throw exception;
             }
             result = discardIndex(exception);
