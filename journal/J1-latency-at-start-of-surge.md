@@ -1,5 +1,10 @@
-# Live calls are delayed at the start of a surge (open)
+# Live calls were delayed at the start of a surge
 
 - **Found by:** a review of the journal (a model).
-- **Cause:** A new call causes most of its work after its admission. See [admission](admission.md#collapse-at-the-start-of-a-surge), which has the failed attempts.
-- **Test:** The expected failure `AdmissionTest.keepsLatencyAtTheStartOfSurge`
+- **Symptom:** `overload` had a p99 of seconds, and elections. In the queueing model, 15,000 calls/s delayed live calls by over 500 ms.
+- **Cause:** A new call causes most of its work after its admission. The limit began two ticks after the delay passed 100 ms, at half of the surge's rate.
+- **Fix:** A node reports a queue that grows past 20 ms. Three times an application's usual rate is then limited from its next request,
+  starting at half of the rate of the last 0.5 s. The model's longest delay is 190 ms.
+- **Rejected:** Early detection alone, which left 546 ms.
+- **Cost:** Such a surge can be refused in part at a delay of 40 ms, although it might fit at 100 ms.
+- **Test:** `AdmissionTest.keepsLatencyAtTheStartOfSurge`. `admitsFivefoldRiseThatFitsDespitePauses` guards against early refusals.

@@ -4,6 +4,6 @@
 - **Symptom:** With one gateway short of CPU, the cluster admitted as little as a quarter of its usual new calls.
 - **Cause:** Admission treated the gateway's delivery latency like the delay of commands.
 - **Fix:** It measures events when they reach the gateway, before any consumer's work, and that age never lowers a limit below the usual rate.
+  It counts only if a majority of the gateways report it, because one gateway's replica of the feed can lag by itself.
 - **Cost:** Admission no longer protects gateways whose delivery threads are overloaded.
-- **Open:** A gateway whose own replica of the feed lags still limits a surge above the usual rate.
-- **Test:** `AdmissionTest.admitsUsualCallsWhileOneGatewayIsSlow`, and the expected failure `admitsSurgeWhileOneGatewayIsSlow`
+- **Test:** `AdmissionTest.admitsUsualCallsWhileOneGatewayIsSlow`, `admitsSurgeWhileOneGatewayIsSlow` and `limitsSurgeWhileEveryGatewayGetsEventsLate`

@@ -31,7 +31,7 @@ Earlier versions of the workload on one 8-core machine, at scale 0.5:
 
 ## Collapse at the start of a surge
 
-This is unsolved. A new call causes most of its work later, so thousands are probably admitted before the delay reaches 100 ms. Elections
+A new call causes most of its work later, so thousands are probably admitted before the delay reaches 100 ms. Elections
 and handoffs follow. The final workload at scale 0.5, on 8-core machines:
 
 | Variant | p99, ms | Elections | Highest events/s | Kept |
@@ -42,7 +42,7 @@ and handoffs follow. The final workload at scale 0.5, on 8-core machines:
 | Only the first, with a threshold of 40 ms | 282 | 0 | 27,032 | No, see below |
 
 The lower floor cut the delay from 940 to 158 ms in the queueing model, which has no elections, but did not help real processes. The third
-run had twice the capacity, probably from a quieter host, so it is not comparable. It is the next thing to repeat.
+run had twice the capacity, probably from a quieter host, so it is not comparable. [A later fix](J1-latency-at-start-of-surge.md) builds on it.
 
 ## Wrong guesses
 
@@ -57,5 +57,4 @@ run had twice the capacity, probably from a quieter host, so it is not comparabl
 ## Open
 
 - Fairness between applications is tested only in the queueing model of `AdmissionTest`.
-- A [slow gateway](J6-slow-gateway-refuses-calls.md) limits a surge of new calls.
 - A flood of signals or malformed requests does not count as a surge of commands.

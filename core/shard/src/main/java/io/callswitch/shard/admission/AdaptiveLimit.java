@@ -12,12 +12,19 @@ final class AdaptiveLimit {
     /** The target during a large surge, as a part of the threshold. The delay's peaks then stay under that threshold. */
     static final double MIN_TARGET = 0.4;
 
+    /** The target during a surge that almost fits. */
+    private static final double MAX_SURGE_TARGET = 0.5;
+    /** The target once even the usual rate has proved too high. */
+    private static final double REDUCED_FLOOR_TARGET = 0.8;
+
     private static final double RECENT_SECONDS = 0.5;
     private static final double USUAL_SECONDS = 10;
     /** A failover, or the handoff of a slow node's work, ends within this time. */
     private static final double TRANSIENT_SECONDS = 3;
     /** A rate of this many times the usual one is a surge. The failure of another node causes a smaller rise. */
     private static final double SURGE_FACTOR = 2;
+    /** A surge of this size is limited as soon as a queue grows. At the threshold, too many calls would be live. */
+    private static final double STEEP_SURGE_FACTOR = 3;
 
     /** The relative change of the limit per second, at twice the target. A call's later actions make a higher one oscillate. */
     private static final double GAIN = 0.3;
@@ -37,6 +44,7 @@ final class AdaptiveLimit {
     private double firstAttemptRate;
     private double admittedRate;
     private double usualRate;
+    private boolean steepSurge;
     private @Nullable Episode episode;
 
     /** The requests that a limit applies to. */
@@ -59,10 +67,18 @@ final class AdaptiveLimit {
      * @param delayFactor the longest delay, as a multiple of the threshold at which limits start
      * @param target the delay to aim for, in the same unit
      * @param severe whether the floor must fall below the usual rate
+     * @param saturated whether a node with a severe delay has no spare CPU
+     * @param queueGrowing whether any node's delay rises fast, even below the threshold
      * @param highestRate the highest rate that any node admits for one application
      */
-    record Congestion(double delayFactor, double target, boolean severe, double highestRate) {
-        static final Congestion NONE = new Congestion(0, 1, false, 0);
+    record Congestion(
+            double delayFactor,
+            double target,
+            boolean severe,
+            boolean saturated,
+            boolean queueGrowing,
+            double highestRate) {
+        static final Congestion NONE = new Congestion(0, 1, false, false, false, 0);
     }
 
     AdaptiveLimit(Kind kind) {
@@ -70,9 +86,10 @@ final class AdaptiveLimit {
     }
 
     /** {@code ageSeconds} returns the time since the request's first attempt, or 0 if that is unknown. */
-    synchronized boolean tryAdmit(double delayFactor, DoubleSupplier ageSeconds, long nowMicros) {
+    synchronized boolean tryAdmit(Congestion congestion, DoubleSupplier ageSeconds, long nowMicros) {
         offeredCount++;
-        return episode == null || episode.tryAdmit(delayFactor, ageSeconds.getAsDouble(), nowMicros);
+        startEpisodeIfCongested(congestion);
+        return episode == null || episode.tryAdmit(congestion.delayFactor(), ageSeconds.getAsDouble(), nowMicros);
     }
 
     /** Ends an interval of {@code seconds}. While {@code learning}, the node is so new that any demand counts as usual. */
@@ -82,10 +99,8 @@ final class AdaptiveLimit {
         firstAttemptRate =
                 smoothRate(firstAttemptRate, (offeredCount - retryCount) / seconds, seconds / RECENT_SECONDS);
         admittedRate = smoothRate(admittedRate, latestRate, seconds / RECENT_SECONDS);
-        if (episode == null && congestion.delayFactor() > 1) {
-            // The calls that were just admitted have yet to cause most of their work.
-            episode = new Episode(latestRate / 2);
-        }
+        steepSurge = !learning && latestRate > STEEP_SURGE_FACTOR * usualRate + kind.minRate;
+        startEpisodeIfCongested(congestion);
         if (learning) {
             usualRate = smoothRate(usualRate, firstAttemptRate, seconds / TRANSIENT_SECONDS);
         } else if (episode == null || episode.isUsualTraffic()) {
@@ -99,6 +114,13 @@ final class AdaptiveLimit {
         refusedCount = 0;
     }
 
+    private void startEpisodeIfCongested(Congestion congestion) {
+        if (episode == null && (congestion.delayFactor() > 1 || (steepSurge && congestion.queueGrowing()))) {
+            // The calls that were just admitted have yet to cause most of their work.
+            episode = new Episode(admittedRate / 2, steepSurge ? MIN_TARGET : 1);
+        }
+    }
+
     synchronized double getAdmittedRate() {
         return admittedRate;
     }
@@ -107,11 +129,15 @@ final class AdaptiveLimit {
         return firstAttemptRate > SURGE_FACTOR * usualRate + kind.minRate;
     }
 
-    /** A longer delay makes larger batches, and so more capacity. Only a demand that cannot fit even then lowers the target. */
+    /** A longer delay makes larger batches, and so more capacity. So the usual demand keeps a higher target than a surge. */
     synchronized double getTargetReduction() {
-        return episode == null || episode.lowTargetUnreachable || !isSurging()
-                ? 0
-                : 1 - Math.clamp(2 * episode.limitRate / firstAttemptRate - MIN_TARGET, MIN_TARGET, 1);
+        if (episode == null || episode.lowTargetUnreachable) {
+            return 0;
+        }
+        if (!isSurging()) {
+            return episode.usualFraction < 1 ? 1 - REDUCED_FLOOR_TARGET : 0;
+        }
+        return 1 - Math.clamp(2 * episode.limitRate / firstAttemptRate - MIN_TARGET, MIN_TARGET, MAX_SURGE_TARGET);
     }
 
     synchronized boolean isLimiting() {
@@ -132,7 +158,7 @@ final class AdaptiveLimit {
         private double limitRate;
         private double floorRate;
         private double usualFraction = 1;
-        private double target = 1;
+        private double target;
         private boolean lowTargetUnreachable;
         private double previousExcess;
         private double congestedSeconds;
@@ -141,8 +167,10 @@ final class AdaptiveLimit {
         private double idleSeconds;
         private double secondsSinceRefusal = Double.POSITIVE_INFINITY;
 
-        Episode(double limitRate) {
+        Episode(double limitRate, double target) {
             this.limitRate = limitRate;
+            this.target = target;
+            floorRate = kind.minRate + SURGE_FACTOR * usualRate;
         }
 
         boolean tryAdmit(double delayFactor, double ageSeconds, long nowMicros) {
@@ -158,7 +186,7 @@ final class AdaptiveLimit {
 
         /** Returns false once the limit is no longer needed. */
         boolean advanceTime(double seconds, Congestion congestion) {
-            target = congestion.target();
+            target = Math.min(congestion.target(), 1 - getTargetReduction());
             double excess = congestion.delayFactor() / target - 1;
             boolean congested = excess > 0;
             congestedSeconds = Math.clamp(
@@ -210,6 +238,10 @@ final class AdaptiveLimit {
         private void updateFloor(Congestion congestion) {
             if (severeSeconds > TRANSIENT_SECONDS / 2) {
                 severeSeconds -= RECENT_SECONDS;
+                if (usualFraction == MIN_USUAL_FRACTION && congestion.saturated()) {
+                    // A new node takes any demand for the usual one, even many times the capacity.
+                    usualRate *= USUAL_FRACTION_STEP;
+                }
                 usualFraction = Math.max(MIN_USUAL_FRACTION, usualFraction * USUAL_FRACTION_STEP);
             } else if (hasOtherCause() || idleSeconds > USUAL_SECONDS) {
                 usualFraction = 1;

@@ -4,6 +4,7 @@ import io.callswitch.protocol.ClusterView;
 import io.callswitch.protocol.Health;
 import io.callswitch.protocol.Problem;
 import io.callswitch.protocol.proto.Command;
+import io.callswitch.protocol.proto.Role;
 import io.callswitch.runtime.Channel;
 import io.callswitch.runtime.Environment;
 import io.callswitch.runtime.Metrics;
@@ -11,6 +12,7 @@ import io.callswitch.shard.admission.AdaptiveLimit.Congestion;
 import io.callswitch.shard.admission.AdaptiveLimit.Kind;
 import io.callswitch.shard.proto.LoadReport;
 import io.callswitch.shard.routing.RequestIds;
+import java.util.Comparator;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
@@ -114,24 +116,30 @@ public final class Admission {
         }
         monitor.sampleLoad(intervalMicros);
         double delayFactor = isDelayUnrelatedToLoad() ? 0 : monitor.getDelayFactor();
+        double eventDelayFactor = isDelayUnrelatedToLoad() ? 0 : monitor.getEventDelayFactor();
+        double longestDelayFactor = Math.max(delayFactor, eventDelayFactor);
         boolean congested = delayFactor > 1;
         LoadReport report = LoadReport.newBuilder()
                 .setDelayFactor(delayFactor)
-                .setRefusing(countRefusals() > previousRefusalCount)
+                .setEventDelayFactor(eventDelayFactor)
+                .setQueueGrowing(delayFactor > 0 && monitor.isQueueGrowing())
+                .setRefusing(countRefusals() > previousRefusalCount || callLimits.isLimitingSurge())
                 .setCongestedWhenWarm(congested && !monitor.isCold())
                 .setTargetReduction(Math.max(
                         callLimits.findMaximum(AdaptiveLimit::getTargetReduction),
                         commandLimits.findMaximum(AdaptiveLimit::getTargetReduction)))
                 .setSevere(congested && monitor.isSevere())
+                .setSaturated(congested && monitor.isSevere() && monitor.isSaturated())
                 .setCommandSurge(commandLimits.isSurging())
                 .setHighestCallRate(callLimits.findMaximum(AdaptiveLimit::getAdmittedRate))
                 .setHighestCommandRate(commandLimits.findMaximum(AdaptiveLimit::getAdmittedRate))
                 .build();
         handleReport(environment.nodeId(), report);
         boolean wasReporting = reporting;
-        reporting = congested
+        reporting = longestDelayFactor > 1
+                || report.getQueueGrowing()
                 || report.getRefusing()
-                || (anyNodeRefuses && delayFactor > AdaptiveLimit.MIN_TARGET / 2)
+                || (anyNodeRefuses && longestDelayFactor > AdaptiveLimit.MIN_TARGET / 2)
                 || (report.getCommandSurge() && callLimits.congestion.delayFactor() > 1);
         previousRefusalCount = countRefusals();
         if (reporting || wasReporting) {
@@ -164,7 +172,9 @@ public final class Admission {
         if (worst.getCongestedWhenWarm()) {
             learningMicros = 0;
         }
-        double delayFactor = nowMicros < startupEndMicros && !worst.getSevere() ? 0 : worst.getDelayFactor();
+        double delayFactor = nowMicros < startupEndMicros && !worst.getSevere()
+                ? 0
+                : Math.max(worst.getDelayFactor(), computeFeedDelayFactor());
         if (!worst.getSevere()) {
             commandLimitStartMicros = Math.max(commandLimitStartMicros, nowMicros + COMMAND_LIMIT_DELAY_MICROS);
         }
@@ -174,9 +184,29 @@ public final class Admission {
                 delayFactor,
                 1 - worst.getTargetReduction(),
                 worst.getSevere() && !worst.getCommandSurge(),
+                worst.getSaturated(),
+                worst.getQueueGrowing(),
                 worst.getHighestCallRate());
         commandLimits.congestion = new Congestion(
-                limitsCommands ? delayFactor : 0, 1 - worst.getTargetReduction(), false, worst.getHighestCommandRate());
+                limitsCommands ? delayFactor : 0,
+                1 - worst.getTargetReduction(),
+                false,
+                false,
+                false,
+                worst.getHighestCommandRate());
+    }
+
+    /** Returns the event delay that a majority of the gateways reach. A minority is late for reasons of its own. */
+    private double computeFeedDelayFactor() {
+        long gatewayCount = cluster.getNodes().stream()
+                .filter(node -> node.getRolesList().contains(Role.GATEWAY))
+                .count();
+        return reportsByNodeId.values().stream()
+                .map(received -> received.report().getEventDelayFactor())
+                .sorted(Comparator.reverseOrder())
+                .skip(gatewayCount / 2)
+                .findFirst()
+                .orElse(0.0);
     }
 
     private static void mergeReport(LoadReport.Builder worst, LoadReport report) {
@@ -184,7 +214,9 @@ public final class Admission {
                 .setRefusing(worst.getRefusing() || report.getRefusing())
                 .setCongestedWhenWarm(worst.getCongestedWhenWarm() || report.getCongestedWhenWarm())
                 .setTargetReduction(Math.max(worst.getTargetReduction(), report.getTargetReduction()))
+                .setQueueGrowing(worst.getQueueGrowing() || report.getQueueGrowing())
                 .setSevere(worst.getSevere() || report.getSevere())
+                .setSaturated(worst.getSaturated() || report.getSaturated())
                 .setCommandSurge(worst.getCommandSurge() || report.getCommandSurge())
                 .setHighestCallRate(Math.max(worst.getHighestCallRate(), report.getHighestCallRate()))
                 .setHighestCommandRate(Math.max(worst.getHighestCommandRate(), report.getHighestCommandRate()));
@@ -209,7 +241,7 @@ public final class Admission {
             if (limit == null) {
                 limit = byApplication.computeIfAbsent(application, _ -> new AdaptiveLimit(kind));
             }
-            if (limit.tryAdmit(congestion.delayFactor(), ageSeconds, nowMicros)) {
+            if (limit.tryAdmit(congestion, ageSeconds, nowMicros)) {
                 return null;
             }
             refusalCount.increment();
@@ -218,6 +250,10 @@ public final class Admission {
 
         boolean isLimiting() {
             return byApplication.values().stream().anyMatch(AdaptiveLimit::isLimiting);
+        }
+
+        boolean isLimitingSurge() {
+            return byApplication.values().stream().anyMatch(limit -> limit.getTargetReduction() > 0);
         }
 
         boolean isSurging() {

@@ -13,6 +13,12 @@ public final class LoadMonitor {
     private static final double SEVERE_FACTOR = 5;
     private static final double SATURATED_FRACTION = 0.8;
 
+    /** A queue grows if its delay rises by {@link #GROWTH_RATIO} in one interval, between at least these delay factors. */
+    private static final double GROWTH_START_FACTOR = 0.05;
+
+    private static final double GROWTH_END_FACTOR = 0.2;
+    private static final double GROWTH_RATIO = 1.2;
+
     /** A process is slow until it has compiled the code that its first traffic runs. */
     private static final int COLD_SAMPLE_COUNT = 200;
 
@@ -24,10 +30,9 @@ public final class LoadMonitor {
     private final List<QueueingDelay> stages = new ArrayList<>();
     private @Nullable QueueingDelay eventStage;
     private long busyMicros;
-    private long delayMicros;
-    /** Like {@link #delayMicros}, but without the age of events. */
+    private long eventDelayMicros;
     private long requestDelayMicros;
-
+    private long previousRequestDelayMicros;
     private boolean saturated;
 
     /**
@@ -48,8 +53,8 @@ public final class LoadMonitor {
     }
 
     /**
-     * Adds the ages of events at their arrival, by this node's wall clock. One slow gateway raises them too, so they
-     * limit a surge, but are never {@link #isSevere severe}.
+     * Adds the ages of events at their arrival, by this node's wall clock. A slow gateway raises them too, so they
+     * count only in {@link #getEventDelayFactor}.
      */
     public void addEventStage(LatencyHistogram ages) {
         addStage(ages);
@@ -69,28 +74,44 @@ public final class LoadMonitor {
         saturated = (double) (busyMicros - previousBusyMicros) > SATURATED_FRACTION * (double) intervalMicros;
         // A client that does not read its replies also has unread input, but leaves the thread idle.
         long inputDelayMicros = inputDelay.getAsLong();
-        delayMicros = saturated ? inputDelayMicros : 0;
-        requestDelayMicros = delayMicros;
+        previousRequestDelayMicros = requestDelayMicros;
+        requestDelayMicros = saturated ? inputDelayMicros : 0;
         for (QueueingDelay stage : stages) {
-            long stageDelayMicros = stage.sampleDelayMicros();
-            delayMicros = Math.max(delayMicros, stageDelayMicros);
-            if (!stage.equals(eventStage)) {
+            long stageDelayMicros = stage.sampleDelayMicros(saturated);
+            if (stage.equals(eventStage)) {
+                eventDelayMicros = stageDelayMicros;
+            } else {
                 requestDelayMicros = Math.max(requestDelayMicros, stageDelayMicros);
             }
         }
     }
 
     long getDelayMicros() {
-        return delayMicros;
+        return Math.max(requestDelayMicros, eventDelayMicros);
     }
 
     boolean isCold() {
         return stages.stream().allMatch(stage -> stage.getMeanCount() < COLD_SAMPLE_COUNT);
     }
 
-    /** Returns the delay as a multiple of the target. */
+    /** Returns the delay of requests as a multiple of the target. */
     double getDelayFactor() {
-        return computeFactor(delayMicros);
+        return computeFactor(requestDelayMicros);
+    }
+
+    double getEventDelayFactor() {
+        return computeFactor(eventDelayMicros);
+    }
+
+    /** A single pause, or a step in a link's latency, is no growth. */
+    boolean isQueueGrowing() {
+        double previousFactor = computeFactor(previousRequestDelayMicros);
+        return previousFactor > GROWTH_START_FACTOR
+                && getDelayFactor() > Math.max(GROWTH_END_FACTOR, GROWTH_RATIO * previousFactor);
+    }
+
+    boolean isSaturated() {
+        return saturated;
     }
 
     private double computeFactor(long micros) {

@@ -36,13 +36,16 @@ final class QueueingDelay {
         return minMicros == Long.MAX_VALUE ? minMicros : Math.max(0, minMicros + stepMicros);
     }
 
-    /** Returns the delay since the previous call, or 0 if there were too few latencies for a mean. */
-    long sampleDelayMicros() {
+    /**
+     * Returns the delay since the previous call, or 0 if there were too few latencies for a mean. The lowest mean does
+     * not age while the node is {@code saturated}, so a standing queue never becomes the usual latency.
+     */
+    long sampleDelayMicros(boolean saturated) {
         long count = histogram.getTotalCount() - previousCount;
         double sumSeconds = histogram.getSumSeconds() - previousSumSeconds;
         previousCount += count;
         previousSumSeconds += sumSeconds;
-        if (++sampleCount % SAMPLES_PER_WINDOW == 0) {
+        if (!saturated && ++sampleCount % SAMPLES_PER_WINDOW == 0) {
             previousWindowMinMicros = windowMinMicros;
             windowMinMicros = Long.MAX_VALUE;
         }

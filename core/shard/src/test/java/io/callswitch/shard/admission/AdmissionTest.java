@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.callswitch.protocol.Health;
 import io.callswitch.protocol.proto.Command;
 import io.callswitch.shard.admission.QueueingCluster.Source;
-import io.callswitch.testing.ExpectedFailure;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -40,7 +39,6 @@ class AdmissionTest {
     }
 
     @Test
-    @ExpectedFailure(bug = "J6", message = "refused calls")
     void admitsSurgeWhileOneGatewayIsSlow() {
         cluster.eventDelayMillis = 2_000;
         calls.rate = 3_000;
@@ -48,9 +46,29 @@ class AdmissionTest {
         assertThat(calls.refusedCount).as("refused calls").isZero();
     }
 
+    @Test
+    void limitsSurgeWhileEveryGatewayGetsEventsLate() {
+        cluster.feedDelayMillis = 2_000;
+        calls.rate = 3_000;
+        cluster.runSeconds(10);
+        assertThat(calls.admittedCount).isBetween(3_000L, 10_000L);
+    }
+
     @ParameterizedTest
-    @CsvSource({"6000", "15000"})
-    @ExpectedFailure(bug = "J1", message = "delay of live calls")
+    @CsvSource({"15000, 120", "30000, 240"})
+    void recoversFromOverloadThatBeganWithTheFirstTraffic(int callRate, int recoverySeconds) {
+        var started = new QueueingCluster();
+        started.addCalls("trunk", 0, callRate);
+        started.addCommands("router", 0, Command.Type.HOLD, 15_000);
+        started.runSeconds(recoverySeconds);
+        started.runSeconds(30);
+
+        assertThat(started.maxDelayMillis).isLessThan(200);
+        assertThat(started.servedCount).isGreaterThan(30L * started.actionsPerSecond * 85 / 100);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"4500", "6000", "9000", "15000"})
     void keepsLatencyAtTheStartOfSurge(int callRate) {
         calls.rate = callRate;
         cluster.runSeconds(5);
@@ -58,7 +76,6 @@ class AdmissionTest {
     }
 
     @Test
-    @ExpectedFailure(bug = "J43", message = "sustained delay")
     void keepsSustainedDelayLowDuringModerateSurge() {
         calls.rate = 6_000;
         cluster.runSeconds(5);
@@ -76,16 +93,16 @@ class AdmissionTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"6000, 250", "15000, 150"})
-    void refusesOnlyNewCallsAndKeepsThroughputDuringSurge(int callRate, int maxDelayMillis) {
+    @CsvSource({"6000", "15000"})
+    void refusesOnlyNewCallsAndKeepsThroughputDuringSurge(int callRate) {
         calls.rate = callRate;
         cluster.runSeconds(5);
-        assertThat(cluster.maxDelayMillis).isLessThan(700);
+        assertThat(cluster.maxDelayMillis).isLessThan(500);
 
         for (int window = 0; window < 12; window++) {
             assertThat(commands.refusedCount).isZero();
             cluster.runSeconds(3);
-            assertThat(cluster.maxDelayMillis).isLessThan(maxDelayMillis);
+            assertThat(cluster.maxDelayMillis).isLessThan(150);
             assertThat(cluster.servedCount).isGreaterThan(3L * cluster.actionsPerSecond * 85 / 100);
         }
 
@@ -138,6 +155,17 @@ class AdmissionTest {
         assertThat(calls.refusedCount + commands.refusedCount).isZero();
     }
 
+    @ParameterizedTest
+    @CsvSource({"30", "60", "100"})
+    void admitsFivefoldRiseThatFitsDespitePauses(int pauseMillis) {
+        cluster.pauseMillis = pauseMillis;
+        cluster.runSeconds(3);
+        calls.rate = 1_500;
+        cluster.runSeconds(20);
+
+        assertThat(calls.refusedCount).isZero();
+    }
+
     @Test
     void admitsCallsOfDrainedNodeAfterBriefDelay() {
         cluster.baseLatencyMillis = 120;
@@ -175,7 +203,7 @@ class AdmissionTest {
 
         assertThat(calls.refusedCount).isPositive();
         assertThat(commands.refusedCount).isZero();
-        assertThat(cluster.maxDelayMillis).isLessThan(250);
+        assertThat(cluster.maxDelayMillis).isLessThan(200);
     }
 
     @Test
@@ -186,7 +214,7 @@ class AdmissionTest {
         cluster.runSeconds(25);
 
         assertThat(calls.maxWaitMillis).isBetween(5_000, 14_000);
-        assertThat(cluster.maxDelayMillis).isLessThan(250);
+        assertThat(cluster.maxDelayMillis).isLessThan(150);
     }
 
     @Test
@@ -225,7 +253,7 @@ class AdmissionTest {
         cluster.addCalls("dialer", 2, 15_000);
         cluster.runSeconds(10);
 
-        assertThat(cluster.maxDelayMillis).isLessThan(700);
+        assertThat(cluster.maxDelayMillis).isLessThan(500);
         assertThat(commands.refusedCount).isZero();
     }
 

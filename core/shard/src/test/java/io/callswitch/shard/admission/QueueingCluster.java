@@ -4,6 +4,7 @@ import io.callswitch.protocol.ClusterView;
 import io.callswitch.protocol.Health;
 import io.callswitch.protocol.proto.ClusterNode;
 import io.callswitch.protocol.proto.Command;
+import io.callswitch.protocol.proto.Role;
 import io.callswitch.runtime.LatencyHistogram;
 import io.callswitch.shard.ShardSettings;
 import io.callswitch.testkit.SimulatedMachine;
@@ -31,6 +32,9 @@ final class QueueingCluster implements ClusterView {
     /** How much later than the others the first node gets events. */
     int eventDelayMillis;
 
+    /** How much later than usual every node gets events. */
+    int feedDelayMillis;
+
     Health health = Health.HEALTHY;
     long messageCount;
 
@@ -42,6 +46,7 @@ final class QueueingCluster implements ClusterView {
     private final Simulation simulation = new Simulation(1);
     private final LatencyHistogram latencies = new LatencyHistogram();
     private final LatencyHistogram eventAges = new LatencyHistogram();
+    private final LatencyHistogram otherEventAges = new LatencyHistogram();
     private final List<Admission> nodes = new ArrayList<>();
     private final List<Source> sources = new ArrayList<>();
     private final int[] arrivalsByMillisecond = new int[4096];
@@ -113,9 +118,8 @@ final class QueueingCluster implements ClusterView {
                         () -> busyMicros, () -> 0, ShardSettings.createDefault().overload());
                 if (nodeId.equals(NODE_IDS.getLast())) {
                     monitor.addStage(latencies);
-                } else if (nodeId.equals(NODE_IDS.getFirst())) {
-                    monitor.addEventStage(eventAges);
                 }
+                monitor.addEventStage(nodeId.equals(NODE_IDS.getFirst()) ? eventAges : otherEventAges);
                 return new Admission(environment, this, monitor);
             }));
         }
@@ -167,7 +171,8 @@ final class QueueingCluster implements ClusterView {
         if (count > 0) {
             double delayMillis = (double) queuedCount * 1000 / actionsPerSecond;
             latencies.recordDuration((long) ((baseLatencyMillis + delayMillis) * 1000), count);
-            eventAges.recordDuration((10L + eventDelayMillis) * 1000, count);
+            eventAges.recordDuration((10L + feedDelayMillis + eventDelayMillis) * 1000, count);
+            otherEventAges.recordDuration((10L + feedDelayMillis) * 1000, count);
             maxDelayMillis = Math.max(maxDelayMillis, delayMillis);
             busyMicros += count * 1_000_000L / actionsPerSecond;
             queuedCount -= count;
@@ -178,7 +183,10 @@ final class QueueingCluster implements ClusterView {
     @Override
     public List<ClusterNode> getNodes() {
         return NODE_IDS.stream()
-                .map(id -> ClusterNode.newBuilder().setId(id).build())
+                .map(id -> ClusterNode.newBuilder()
+                        .setId(id)
+                        .addRoles(Role.GATEWAY)
+                        .build())
                 .toList();
     }
 
