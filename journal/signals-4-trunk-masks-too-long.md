@@ -1,7 +1,8 @@
-# A trunk masks digits after the masking has ended
+# A trunk masked digits after the masking had ended
 
-- **Found by** an independent test of signals and trunks (a model).
-- **Symptom:** during a cut, a plain gather collected `X`.
-- **Cause:** the trunk masks by its last directive.
-- **Open:** leaving the masking to the switch would send card numbers in clear, and save them if the trunk's clock is ahead. No code was tried.
-- **Expected failure:** `BillingScenariosTest.savesKeyThatFollowsTerminatorDuringCut`.
+- **Found by:** an independent test of signals and trunks (a model).
+- **How it showed:** During a cut, a plain gather collected `X`, and the keys were lost.
+- **Cause:** The trunk masks by its last directive, and discarded the key.
+- **Fix:** It keeps the key until the signal is confirmed. If the signal's [cluster time](cluster-3-wrong-clock-unmasked-keys.md) is after the masking, the owner asks for the key before it applies the signal. Sending every key was rejected, because card numbers would leave the trunk.
+- **Cost:** One round trip for each such key. Needs format 3 and a trunk of 0.3.0.
+- **Test:** `MaskingScenariosTest.transmitsOnlyTheDigitsThatFollowMasking`, `BillingScenariosTest.savesKeyThatFollowsTerminatorDuringCut`

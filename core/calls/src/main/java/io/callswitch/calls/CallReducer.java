@@ -222,7 +222,8 @@ public final class CallReducer {
     private static void recordUnmasking(WireEvent event, LegPatch changes) {
         Gather gather = event.getGather();
         if (gather.getSensitive() && gather.getStartedAtMicros() != 0) {
-            changes.setMaskingEndedAtMicros(event.getTimeMicros());
+            changes.setMaskingEndedAtMicros(
+                    gather.getLastKeyMicros() != 0 ? gather.getLastKeyMicros() : event.getTimeMicros());
         }
         if (gather.getSensitive() && event.hasReason(Reason.STOPPED)) {
             changes.setUnmaskedAtMicros(event.getTimeMicros());
@@ -232,14 +233,12 @@ public final class CallReducer {
     private static void collectDigit(WireLeg leg, WireEvent event, LegPatch changes) {
         String digit = event.getText();
         Gather gather = leg.getCountingGather();
-        if (Digits.isCounted(leg, event.getOccurredAtMicros(), event.getTimeMicros())
-                && !digit.equals(gather.getTerminator())) {
+        if (Digits.isCounted(leg, event.getInputTime()) && !digit.equals(gather.getTerminator())) {
             Gather.Builder updated = gather.toBuilder().setDigits(gather.getDigits() + digit);
             if (gather.getInterDigitTimeoutMs() != 0) {
                 long timeoutMicros = TimeUnit.MILLISECONDS.toMicros(gather.getInterDigitTimeoutMs());
-                SignalTime typed = SignalTime.resolveTime(leg, event.getOccurredAtMicros(), event.getTimeMicros());
                 updated.setDigitDeadlineMicros(event.getTimeMicros() + timeoutMicros)
-                        .setTypingDeadlineMicros(typed.billedMicros() + timeoutMicros);
+                        .setTypingDeadlineMicros(event.getInputTime().resolveMicros(leg) + timeoutMicros);
             }
             changes.setCountingGather(updated.build());
         }

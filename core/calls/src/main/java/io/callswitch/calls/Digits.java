@@ -7,6 +7,7 @@ import io.callswitch.protocol.proto.Command;
 import io.callswitch.protocol.proto.Event.Reason;
 import io.callswitch.protocol.proto.EventType;
 import io.callswitch.protocol.proto.Gather;
+import io.callswitch.protocol.proto.Signal;
 import java.util.concurrent.TimeUnit;
 
 /** Sends DTMF digits, and gathers received ones. */
@@ -18,9 +19,6 @@ public final class Digits {
     public static final String MASK = "X";
 
     private static final int DEFAULT_GATHER_TIMEOUT_MILLIS = 30_000;
-
-    /** The delay that is assumed for a signal whose time is impossible. It equals the default trunk timeout. */
-    private static final long MAX_UNKNOWN_DELAY_MICROS = 60_000_000;
 
     private Digits() {}
 
@@ -81,27 +79,32 @@ public final class Digits {
     }
 
     /** Masks a sensitive digit that a trunk sent in clear, as it does until the gather's directive reaches it. */
-    static String maskDigit(WireLeg leg, String digit, long occurredAtMicros, long nowMicros) {
-        if (precedesUnmasking(leg, occurredAtMicros, nowMicros)) {
+    static String maskDigit(WireLeg leg, String digit, InputTime time) {
+        if (precedesUnmasking(leg, time)) {
             return MASK;
         }
         Gather gather = leg.getCountingGather();
         return gather.getSensitive() && !digit.equals(gather.getTerminator()) ? MASK : digit;
     }
 
-    static String maskSpeech(WireLeg leg, String text, long occurredAtMicros, long nowMicros) {
+    /** Returns whether the trunk masked the key of {@code signal} only because it had not learned of the masking's end. */
+    static boolean needsWithheldDigit(WireLeg leg, Signal signal, InputTime time) {
+        return signal.getDigitWithheld()
+                && time.clusterMicros() != 0
+                && !leg.isMasked()
+                && !precedesUnmasking(leg, time);
+    }
+
+    static String maskSpeech(WireLeg leg, String text, InputTime time) {
         // Unlike a digit, a transcript can follow the key that ended the masking although it occurred earlier.
-        boolean masked = leg.isMasked()
-                || precedesUnmasking(leg, occurredAtMicros, nowMicros)
-                || mayPrecede(leg, occurredAtMicros, nowMicros, leg.getMaskingEndedAtMicros());
+        boolean masked =
+                leg.isMasked() || precedesUnmasking(leg, time) || time.mayPrecede(leg, leg.getMaskingEndedAtMicros());
         return masked ? MASK : text;
     }
 
     /** Returns whether a digit belongs to the current gather or masking of {@code leg}. */
-    static boolean isCounted(WireLeg leg, long occurredAtMicros, long nowMicros) {
-        return (leg.hasGather() || leg.hasMasking())
-                && !precedesUnmasking(leg, occurredAtMicros, nowMicros)
-                && !precedesGather(leg, occurredAtMicros, nowMicros);
+    static boolean isCounted(WireLeg leg, InputTime time) {
+        return (leg.hasGather() || leg.hasMasking()) && !precedesUnmasking(leg, time) && !precedesGather(leg, time);
     }
 
     /**
@@ -126,66 +129,55 @@ public final class Digits {
      * A sensitive gather tolerates no clock skew, because an earlier key would end its masking too soon. Keys arrive in order, so
      * none precedes the gather once one has counted.
      */
-    private static boolean precedesGather(WireLeg leg, long occurredAtMicros, long nowMicros) {
+    private static boolean precedesGather(WireLeg leg, InputTime time) {
         Gather gather = leg.getCountingGather();
-        if (gather.getStartedAtMicros() > nowMicros || !gather.getDigits().isEmpty()) {
+        if (gather.getStartedAtMicros() > time.receivedAtMicros()
+                || !gather.getDigits().isEmpty()) {
             return false;
         }
-        long leadMicros = gather.getStartedAtMicros()
-                - SignalTime.resolveTime(leg, occurredAtMicros, nowMicros).billedMicros();
+        long leadMicros = gather.getStartedAtMicros() - time.resolveMicros(leg);
         return leadMicros > SignalTime.MAX_CLOCK_SKEW_MICROS
                 ? !gather.getEarlierKeysApplied()
                 : leadMicros > 0 && gather.getSensitive();
     }
 
-    /** Returns whether a signal may have occurred before {@code limitMicros}, given the error of its trunk's clock. */
-    private static boolean mayPrecede(WireLeg leg, long occurredAtMicros, long nowMicros, long limitMicros) {
-        if (limitMicros == 0 || limitMicros > nowMicros + SignalTime.MAX_CLOCK_SKEW_MICROS) {
-            return false;
-        }
-        SignalTime time = SignalTime.resolveTime(leg, occurredAtMicros, nowMicros);
-        boolean mayBeDelayed = nowMicros < limitMicros + MAX_UNKNOWN_DELAY_MICROS;
-        if (time.clockCorrectionMicros() != leg.getClockCorrectionMicros()) {
-            return mayBeDelayed;
-        }
-        if (leg.hasUnreliableClock() && mayBeDelayed) {
-            return true;
-        }
-        boolean timedByOwner = occurredAtMicros == SignalTime.toTrunkMicros(leg, nowMicros);
-        return time.billedMicros() < limitMicros + (timedByOwner ? 0 : SignalTime.MAX_CLOCK_SKEW_MICROS);
-    }
-
     /** Returns whether a delayed signal occurred before a command ended the masking. A future time is from a wrong clock. */
-    private static boolean precedesUnmasking(WireLeg leg, long occurredAtMicros, long nowMicros) {
+    private static boolean precedesUnmasking(WireLeg leg, InputTime time) {
         long unmaskedAtMicros = leg.getUnmaskedAtMicros();
         if (leg.getMaskingEndedAtMicros() != 0) {
-            return mayPrecede(leg, occurredAtMicros, nowMicros, unmaskedAtMicros);
+            return time.mayPrecede(leg, unmaskedAtMicros);
         }
         // The events of a gather of format 2 must reduce to the same state in every release.
         return unmaskedAtMicros != 0
-                && unmaskedAtMicros <= nowMicros + SignalTime.MAX_CLOCK_SKEW_MICROS
-                && SignalTime.resolveTime(leg, occurredAtMicros, nowMicros).billedMicros() < unmaskedAtMicros;
+                && unmaskedAtMicros <= time.receivedAtMicros() + SignalTime.MAX_CLOCK_SKEW_MICROS
+                && time.resolveMicros(leg) < unmaskedAtMicros;
     }
 
     /** Finishes the leg's gather or masking if {@code digit}, whose event is already emitted, completes it. */
-    static void finishGatherIfComplete(CallEditor editor, String legId, String digit) {
+    static void finishGatherIfComplete(CallEditor editor, String legId, String digit, InputTime time) {
         WireLeg leg = Calls.requireLeg(editor.getCall(), legId);
         Gather gather = leg.getCountingGather();
-        if (digit.equals(gather.getTerminator())) {
-            finishGather(editor, leg, Reason.TERMINATOR);
-        } else if (gather.getDigits().length() >= gather.getMaxDigits()) {
-            finishGather(editor, leg, Reason.MAX_DIGITS);
+        boolean terminated = digit.equals(gather.getTerminator());
+        if (!terminated && gather.getDigits().length() < gather.getMaxDigits()) {
+            return;
         }
+        EventDraft event = createClosingEvent(leg, terminated ? Reason.TERMINATOR : Reason.MAX_DIGITS);
+        if (gather.getSensitive() && gather.getStartedAtMicros() != 0) {
+            long keyMicros =
+                    Math.min(Math.max(time.resolveMicros(leg), gather.getStartedAtMicros()), time.receivedAtMicros());
+            event.setPayload(EventPayload.ofGather(
+                    gather.toBuilder().setLastKeyMicros(keyMicros).build()));
+        }
+        editor.emitEvent(event);
     }
 
     /** Returns whether the gather of {@code leg} would have timed out before a signal, had no signal been delayed. */
-    static boolean isAfterTimeout(WireLeg leg, long occurredAtMicros, long nowMicros) {
+    static boolean isAfterTimeout(WireLeg leg, InputTime time) {
         Gather gather = leg.getGather();
-        long signalMicros =
-                SignalTime.resolveTime(leg, occurredAtMicros, nowMicros).billedMicros();
+        long signalMicros = time.resolveMicros(leg);
         return CallEngine.isDue(
                 Calls.selectEarlierDeadline(gather.getDeadlineMicros(), gather.getTypingDeadlineMicros()),
-                Math.min(signalMicros, nowMicros));
+                Math.min(signalMicros, time.receivedAtMicros()));
     }
 
     /** Finishes a gather whose deadline has passed. The caller may still be typing, so a sensitive one keeps masking. */

@@ -18,6 +18,7 @@ final class EventDraft {
     private String sourceCallId = "";
     private long signalSequence;
     private long stayAnsweredAtMicros;
+    private long typedAtMicros;
     private boolean needsContext;
     private @Nullable WireCall callContext;
     private long occurredAtMicros;
@@ -63,6 +64,11 @@ final class EventDraft {
 
     EventDraft setStayAnsweredAt(long timeMicros) {
         stayAnsweredAtMicros = timeMicros;
+        return this;
+    }
+
+    EventDraft setTypedAt(long timeMicros) {
+        typedAtMicros = timeMicros;
         return this;
     }
 
@@ -136,6 +142,7 @@ final class EventDraft {
             output.writeMessage(Event.CALL_CONTEXT_FIELD_NUMBER, callContext);
         }
         output.writeFixed64(Event.STAY_ANSWERED_AT_MICROS_FIELD_NUMBER, stayAnsweredAtMicros);
+        output.writeFixed64(Event.TYPED_AT_MICROS_FIELD_NUMBER, typedAtMicros);
         return new WireEvent(output.wrapMessage(output.endContent(start), WireEvent.LAST_FIELD), type, legId);
     }
 

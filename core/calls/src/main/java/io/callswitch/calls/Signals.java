@@ -29,7 +29,11 @@ final class Signals {
         CallEditor editor = transition.editCall(call);
         long occurredAtMicros = resolveOccurredAt(leg, signal, context.getNowMicros());
         long timeMicros = CallEngine.resolveSignalMicros(leg, signal, context);
-        if (leg.hasGather() && Digits.isAfterTimeout(leg, occurredAtMicros, context.getNowMicros())) {
+        InputTime inputTime = InputTime.ofSignal(signal, occurredAtMicros, context);
+        if (Digits.needsWithheldDigit(leg, signal, inputTime)) {
+            return new SignalResult.DigitWithheld();
+        }
+        if (leg.hasGather() && Digits.isAfterTimeout(leg, inputTime)) {
             Digits.expireGather(editor, leg);
             leg = Calls.requireLeg(editor.getCall(), signal.getLegId());
         }
@@ -45,7 +49,7 @@ final class Signals {
             LateSignals.applySignal(editor, leg, signal, timeMicros);
             return new SignalResult.Skipped(transition.build());
         }
-        EventDraft event = prepareEvent(editor, leg, signal, occurredAtMicros);
+        EventDraft event = prepareEvent(editor, leg, signal, inputTime);
         if (event == null) {
             editor.skipSignal(leg, expectedSequence, _ -> {});
             return new SignalResult.Skipped(transition.build());
@@ -56,9 +60,8 @@ final class Signals {
             Hangups.completeHangup(editor, List.of(leg), Reason.HANGUP);
         } else if (signal.getType() == Signal.Type.ANSWER && context.canWriteFormat3()) {
             LateSignals.shortenWait(editor, signal.getLegId(), timeMicros);
-        } else if (signal.getType() == Signal.Type.DTMF
-                && Digits.isCounted(leg, occurredAtMicros, editor.getNowMicros())) {
-            Digits.finishGatherIfComplete(editor, signal.getLegId(), signal.getDigit());
+        } else if (signal.getType() == Signal.Type.DTMF && Digits.isCounted(leg, inputTime)) {
+            Digits.finishGatherIfComplete(editor, signal.getLegId(), signal.getDigit(), inputTime);
         }
         return new SignalResult.Applied(transition.build());
     }
@@ -110,7 +113,8 @@ final class Signals {
 
     /** Returns the event that {@code signal} maps to, or null if it does not apply to the leg's state. */
     private static @Nullable EventDraft prepareEvent(
-            CallEditor editor, WireLeg leg, Signal signal, long occurredAtMicros) {
+            CallEditor editor, WireLeg leg, Signal signal, InputTime inputTime) {
+        long occurredAtMicros = inputTime.occurredAtMicros();
         return switch (signal.getType()) {
             case RINGING -> leg.getState() == Leg.State.CREATED ? createEvent(EventType.LEG_RINGING) : null;
             case ANSWER ->
@@ -126,13 +130,12 @@ final class Signals {
             case DTMF ->
                 Digits.isReceivable(signal.getDigit())
                         ? createEvent(EventType.DTMF_RECEIVED)
-                                .setPayload(EventPayload.ofText(Digits.maskDigit(
-                                        leg, signal.getDigit(), occurredAtMicros, editor.getNowMicros())))
+                                .setPayload(EventPayload.ofText(Digits.maskDigit(leg, signal.getDigit(), inputTime)))
+                                .setTypedAt(leg.hasGather() || leg.hasMasking() ? inputTime.clusterMicros() : 0)
                         : null;
             case SPEECH ->
                 createEvent(EventType.SPEECH_TRANSCRIBED)
-                        .setPayload(EventPayload.ofText(
-                                Digits.maskSpeech(leg, signal.getText(), occurredAtMicros, editor.getNowMicros())));
+                        .setPayload(EventPayload.ofText(Digits.maskSpeech(leg, signal.getText(), inputTime)));
             case PLAYBACK_FINISHED -> preparePlaybackEnd(editor.getCall(), signal);
             case HANGUP -> {
                 boolean hasCause = signal.getCause() > 0 && signal.getCause() <= HangupCause.MAX_CODE;

@@ -14,7 +14,7 @@ import java.util.Objects;
 
 /** An encoded {@link Event}. */
 public final class WireEvent extends WireMessage {
-    public static final int LAST_FIELD = Event.STAY_ANSWERED_AT_MICROS_FIELD_NUMBER;
+    public static final int LAST_FIELD = Event.TYPED_AT_MICROS_FIELD_NUMBER;
 
     private final EventType type;
     private final String legId;
@@ -64,6 +64,10 @@ public final class WireEvent extends WireMessage {
 
     long getOccurredAtMicros() {
         return getLong(Event.OCCURRED_AT_MICROS_FIELD_NUMBER);
+    }
+
+    InputTime getInputTime() {
+        return new InputTime(getOccurredAtMicros(), getLong(Event.TYPED_AT_MICROS_FIELD_NUMBER), getTimeMicros());
     }
 
     long getStayAnsweredAtMicros() {

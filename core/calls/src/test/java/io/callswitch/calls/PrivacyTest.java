@@ -41,6 +41,17 @@ class PrivacyTest extends CallFixture {
     }
 
     @Test
+    void savesSpeechThatFollowsDelayedTerminator() {
+        sendLegCommand(caller, "'gather','max_digits':16,'terminator':'#','sensitive':true");
+        node.advanceTime(10_000);
+        sendSignalAt(caller, "'dtmf','digit':'#'", -8000);
+        sendSignalAt(caller, "'speech','text':'4111'", -8500);
+        sendSignalAt(caller, "'speech','text':'thanks'", -5000);
+
+        assertThat(node.findValues("speech.transcribed", "/data/text")).containsExactly("X", "thanks");
+    }
+
+    @Test
     @ExpectedFailure(bug = "cluster-3", message = "delayed keys")
     void masksDelayedKeyOfFastClockThatNoSignalHasRevealed() {
         sendLegCommand(caller, "'gather','max_digits':16,'sensitive':true");

@@ -46,6 +46,7 @@ public final class TrunkClient {
     private final SequencedMap<String, TrunkLeg> legs = new LinkedHashMap<>();
 
     private final ResendBudget resendBudget = new ResendBudget();
+    private final ClusterTimeEstimator clusterTime = new ClusterTimeEstimator();
 
     /** In ascending order of {@code lastSendMicros}. */
     private final SequencedSet<TrunkLeg> unconfirmedLegs = new LinkedHashSet<>();
@@ -110,7 +111,8 @@ public final class TrunkClient {
             throw new IllegalArgumentException("the " + builder.getType() + " signal of leg " + leg.getLegId() + " has "
                     + contentBytes + " bytes, and the limit is " + Trunks.MAX_SIGNAL_CONTENT_BYTES);
         }
-        Signal signal = leg.addSignal(builder, scheduler.getWallMicros());
+        Signal signal = leg.addSignal(
+                builder, scheduler.getWallMicros(), clusterTime.toClusterMicros(scheduler.getMonotonicMicros()));
         if (unconfirmedLegs.add(leg)) {
             leg.lastSendMicros = scheduler.getMonotonicMicros();
             leg.resendCount = 0;
@@ -161,6 +163,17 @@ public final class TrunkClient {
     }
 
     private void reportProgress(String nodeId, ProgressRequest request) {
+        // Only the periodic requests have a bounded rate.
+        if (request.getLegIdsCount() == 0 && request.getUnmaskedSequenceByLegCount() == 0) {
+            clusterTime.recordSample(request.getNodeId(), request.getTimeMicros(), scheduler.getMonotonicMicros());
+        }
+        request.getUnmaskedSequenceByLegMap().forEach((legId, signalSequence) -> {
+            TrunkLeg leg = legs.get(legId);
+            Signal unmasked = leg == null ? null : leg.unmaskSignal(signalSequence);
+            if (unmasked != null) {
+                links.obtainBatch(nodeId).addSignals(unmasked);
+            }
+        });
         List<TrunkLeg> requestedLegs = request.getLegIdsList().stream()
                 .map(legs::get)
                 .filter(Objects::nonNull)
@@ -218,7 +231,7 @@ public final class TrunkClient {
         leg.confirmedSignalSequence = Math.max(leg.confirmedSignalSequence, ack.getSignalSequence());
         while (!leg.unconfirmedSignals.isEmpty()
                 && leg.unconfirmedSignals.element().getSignalSequence() <= ack.getSignalSequence()) {
-            listener.onSignalConfirmed(leg.unconfirmedSignals.remove());
+            listener.onSignalConfirmed(leg.confirmOldestSignal());
         }
         if (leg.unconfirmedSignals.isEmpty()) {
             if (unconfirmedLegs.remove(leg)

@@ -6,7 +6,9 @@ import io.callswitch.protocol.proto.Signal;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.EnumSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +28,7 @@ public final class TrunkLeg {
 
     private final String legId;
     private final List<String> playbackIds = new ArrayList<>();
+    private final Map<Long, String> withheldDigitsBySequence = new HashMap<>();
     private String callId;
     private @Nullable Directive directive;
     private boolean released;
@@ -133,15 +136,48 @@ public final class TrunkLeg {
         return true;
     }
 
-    Signal addSignal(Signal.Builder builder, long wallMicros) {
+    /** Restores the withheld key of an unconfirmed signal, and returns that signal. Returns null if it withholds none. */
+    @Nullable
+    Signal unmaskSignal(long signalSequence) {
+        String digit = withheldDigitsBySequence.remove(signalSequence);
+        if (digit == null) {
+            return null;
+        }
+        Signal unmasked = null;
+        for (int count = unconfirmedSignals.size(); count > 0; count--) {
+            Signal signal = unconfirmedSignals.remove();
+            if (signal.getSignalSequence() == signalSequence) {
+                signal = signal.toBuilder().setDigit(digit).clearDigitWithheld().build();
+                unmasked = signal;
+            }
+            unconfirmedSignals.add(signal);
+        }
+        return unmasked;
+    }
+
+    /** Removes and returns the oldest unconfirmed signal. */
+    Signal confirmOldestSignal() {
+        Signal signal = unconfirmedSignals.remove();
+        withheldDigitsBySequence.remove(signal.getSignalSequence());
+        return signal;
+    }
+
+    /** {@code clusterMicros} is the cluster's time at {@code wallMicros}, or 0 if that is unknown. */
+    Signal addSignal(Signal.Builder builder, long wallMicros, long clusterMicros) {
         if (builder.getOccurredAtMicros() == 0) {
             builder.setOccurredAtMicros(wallMicros);
+        }
+        if (clusterMicros != 0) {
+            builder.setClusterTimeMicros(clusterMicros - Math.max(0, wallMicros - builder.getOccurredAtMicros()));
         }
         if (directive != null
                 && !builder.getDigit().isEmpty()
                 && directive.getMaskDigits()
                 && Character.isDigit(builder.getDigit().charAt(0))) {
-            builder.setDigit(MASKED_DIGIT);
+            withheldDigitsBySequence.put(lastSignalSequence + 1, builder.getDigit());
+            builder.setDigit(MASKED_DIGIT).setDigitWithheld(true);
+        } else {
+            builder.clearDigitWithheld();
         }
         if (builder.getType() == Signal.Type.ANSWER && answeredAtMicros == 0 && hungUpAtMicros == 0) {
             answeredAtMicros = builder.getOccurredAtMicros();

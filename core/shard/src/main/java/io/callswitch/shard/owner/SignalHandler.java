@@ -8,6 +8,7 @@ import io.callswitch.calls.WireLeg;
 import io.callswitch.protocol.CallIds;
 import io.callswitch.protocol.ErrorCode;
 import io.callswitch.protocol.Problem;
+import io.callswitch.protocol.proto.ProgressRequest;
 import io.callswitch.protocol.proto.Signal;
 import io.callswitch.shard.owner.OwnerCounters.Name;
 import io.callswitch.shard.routing.Reply;
@@ -162,12 +163,24 @@ final class SignalHandler {
                     resumeSignals(signal.getLegId(), expectedSequence);
                 }
             }
+            case SignalResult.DigitWithheld() -> requestWithheldDigit(task);
             case SignalResult.UnknownLeg() -> {
                 String detail = "Leg " + signal.getLegId() + " was never in call " + call.getCallId() + ".";
                 proposer.sendLinearizableFailure(task, new Problem(ErrorCode.INVALID_STATE, detail));
             }
         }
         return null;
+    }
+
+    private void requestWithheldDigit(RequestTask task) {
+        Signal signal = task.getRequest().getSignal();
+        String trunk = task.getRequest().getTrunk();
+        var request =
+                ProgressRequest.newBuilder().putUnmaskedSequenceByLeg(signal.getLegId(), signal.getSignalSequence());
+        node.runEffect(() -> node.trunks().requestProgress(trunk, request));
+        String detail = "Leg " + signal.getLegId() + " needs the withheld digit of signal_sequence "
+                + signal.getSignalSequence() + ".";
+        holdSignal(task, new Problem(ErrorCode.UNAVAILABLE, detail));
     }
 
     private void proposeSignal(RequestTask task, WireCall call, Transition transition) {

@@ -1,0 +1,46 @@
+package io.callswitch.phones;
+
+import java.util.HashMap;
+import java.util.Map;
+
+/** Derives the cluster's time from the times that its nodes send and the monotonic clock, so it is also known during a cut. */
+final class ClusterTimeEstimator {
+    /** Exceeds the number of samples that a node sends into a cut link, all of which may arrive late. */
+    private static final int WINDOW_SAMPLE_COUNT = 25;
+
+    private final Map<String, Samples> samplesByNode = new HashMap<>();
+
+    /** The cluster's time minus the monotonic time. */
+    private long medianOffsetMicros;
+
+    void recordSample(String nodeId, long clusterMicros, long monotonicMicros) {
+        Samples samples = samplesByNode.computeIfAbsent(nodeId, _ -> new Samples());
+        samples.lastSampleMicros = monotonicMicros;
+        if (samples.sampleCount++ % WINDOW_SAMPLE_COUNT == 0) {
+            samplesByNode.values().removeIf(other -> other.lastSampleMicros < samples.windowStartMicros);
+            samples.windowStartMicros = monotonicMicros;
+            samples.previousOffsetMicros = samples.offsetMicros;
+            samples.offsetMicros = Long.MIN_VALUE;
+        }
+        samples.offsetMicros = Math.max(samples.offsetMicros, clusterMicros - monotonicMicros);
+        long[] offsets = samplesByNode.values().stream()
+                .mapToLong(node -> Math.max(node.offsetMicros, node.previousOffsetMicros))
+                .sorted()
+                .toArray();
+        medianOffsetMicros = offsets[(offsets.length - 1) / 2];
+    }
+
+    /** Returns 0 before the first sample. The result is early by the least delay of a sample, which errs toward masking. */
+    long toClusterMicros(long monotonicMicros) {
+        return samplesByNode.isEmpty() ? 0 : monotonicMicros + medianOffsetMicros;
+    }
+
+    /** A delay understates a node's time, so the highest offset of its last two windows counts. */
+    private static final class Samples {
+        long sampleCount;
+        long lastSampleMicros;
+        long windowStartMicros = Long.MIN_VALUE;
+        long offsetMicros = Long.MIN_VALUE;
+        long previousOffsetMicros;
+    }
+}

@@ -1,0 +1,137 @@
+package io.callswitch.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.callswitch.protocol.Trunks;
+import io.callswitch.protocol.proto.CommandResult;
+import io.callswitch.protocol.proto.Event;
+import io.callswitch.protocol.proto.EventType;
+import io.callswitch.protocol.proto.Signal;
+import io.callswitch.protocol.proto.TrunkMessage;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Gathers on a connected trunk that is cut off, or whose clock is wrong. */
+class MaskingScenariosTest {
+    private static final String TRUNK_ID = Trunks.toPeerId(Trunks.SIMULATOR);
+    private static final String SENSITIVE_GATHER = "'max_digits':16,'terminator':'#','sensitive':true";
+
+    @AutoClose
+    private final Scenario scenario = new Scenario(1);
+
+    private final CommandResult caller;
+
+    MaskingScenariosTest() {
+        runMillis(2000);
+        caller = scenario.sendCommand("", "{'type':'originate','to':'100'}");
+        runMillis(10_000);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {-60_000, -5000, 0, 5000, 60_000})
+    void masksExactlyTheInputBeforeStopGather(long clockErrorMillis) {
+        stepTrunkClock(clockErrorMillis);
+        scenario.simulation.getNetwork().isolate(TRUNK_ID);
+        startGather(SENSITIVE_GATHER);
+        typeKeys("4111");
+        sendSignal(Signal.newBuilder().setType(Signal.Type.SPEECH).setText("four"));
+        scenario.sendLegCommand(caller.getCallId(), "stop_gather", caller.getLegId());
+        startGather("'max_digits':1");
+        runMillis(6000);
+        typeKeys("7");
+        healCut();
+
+        assertThat(joinTexts(EventType.DTMF_RECEIVED)).isEqualTo("XXXX7");
+        assertThat(joinTexts(EventType.SPEECH_TRANSCRIBED)).isEqualTo("X");
+        assertThat(listGatheredDigits()).containsExactly("", "7");
+        stepTrunkClock(-clockErrorMillis);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {-5000, -700, 0, 5000})
+    void gathersExactlyTheKeysAfterItsStart(long clockErrorMillis) {
+        stepTrunkClock(clockErrorMillis);
+        scenario.simulation.getNetwork().isolate(TRUNK_ID);
+        typeKeys("#");
+        runMillis(300);
+        startGather(SENSITIVE_GATHER + ",'timeout_ms':3000");
+        typeKeys("4111#");
+        runMillis(6000);
+        healCut();
+
+        assertThat(joinTexts(EventType.DTMF_RECEIVED)).isEqualTo("#XXXX#");
+        assertThat(listGatheredDigits()).containsExactly("XXXX");
+        stepTrunkClock(-clockErrorMillis);
+    }
+
+    @Test
+    void transmitsOnlyTheDigitsThatFollowMasking() {
+        Set<String> transmittedDigits = new HashSet<>();
+        scenario.simulation.getNetwork().addInterceptor(envelope -> {
+            if (envelope.message() instanceof TrunkMessage message) {
+                message.getSignalsList().forEach(signal -> transmittedDigits.add(signal.getDigit()));
+            }
+            return true;
+        });
+        startGather(SENSITIVE_GATHER);
+        typeKeys("98");
+        scenario.simulation.getNetwork().isolate(TRUNK_ID);
+        typeKeys("76");
+        scenario.sendLegCommand(caller.getCallId(), "stop_gather", caller.getLegId());
+        startGather("'max_digits':4,'terminator':'0'");
+        runMillis(2000);
+        typeKeys("120");
+        healCut();
+
+        assertThat(listGatheredDigits().getLast()).isEqualTo("12");
+        assertThat(joinTexts(EventType.DTMF_RECEIVED)).isEqualTo("XXXX120");
+        assertThat(transmittedDigits).containsExactlyInAnyOrder("X", "1", "2", "0");
+    }
+
+    private void startGather(String fields) {
+        scenario.sendCommand(
+                caller.getCallId(), "{'type':'gather','leg_id':'" + caller.getLegId() + "'," + fields + "}");
+    }
+
+    private void typeKeys(String keys) {
+        for (int index = 0; index < keys.length(); index++) {
+            runMillis(250);
+            sendSignal(Signal.newBuilder().setType(Signal.Type.DTMF).setDigit(keys.substring(index, index + 1)));
+        }
+    }
+
+    private void sendSignal(Signal.Builder signal) {
+        var trunk = scenario.phones.getTrunk();
+        trunk.sendSignal(Objects.requireNonNull(trunk.getLeg(caller.getLegId())), signal);
+    }
+
+    private void stepTrunkClock(long millis) {
+        scenario.simulation.getMachine(TRUNK_ID).jumpWallClock(millis * 1000);
+    }
+
+    private void healCut() {
+        scenario.simulation.getNetwork().heal();
+        runMillis(3000);
+    }
+
+    private void runMillis(long millis) {
+        scenario.simulation.runFor(millis * 1000);
+    }
+
+    private String joinTexts(EventType type) {
+        return scenario.getEvents(type).stream().map(Event::getText).collect(Collectors.joining());
+    }
+
+    private List<String> listGatheredDigits() {
+        return scenario.getEvents(EventType.GATHER_FINISHED).stream()
+                .map(event -> event.getGather().getDigits())
+                .toList();
+    }
+}
