@@ -1,5 +1,7 @@
-# Admission does not limit a flood of signals (open)
+# A flood of signals delays live calls (open)
 
 - **Found by:** a review of the journal (a model).
-- **Symptom:** Only new calls and commands count toward a surge. See [the earlier work](admission.md).
-- **Open:** No further fix was tried, and no test shows it.
+- **Cause:** Admission promises never to refuse a signal. If signals alone exceed the spare capacity, refusing new calls cannot keep the latency.
+  Over HTTP, the quota on an application's request rate bounds signals and malformed requests. A trunk's own connection has no such quota.
+- **Open:** No fix was built. It would have to delay the flooding trunk's signals instead of refusing them, and a delayed signal also delays the commands that wait for it.
+- **Test:** The expected failure `AdmissionTest.keepsLatencyDuringFloodOfSignals`

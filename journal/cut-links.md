@@ -35,7 +35,6 @@ The relay names the origin, and only members take part. An end-to-end MAC would 
 ## What stayed
 
 The feed's relay tree divides bandwidth, and its report of a silent relay also covers a relay that has compacted the next entry. Trunks keep their own relays, because they are not members.
-A node with an empty disk cannot use a relay until it has the controller's state.
 
 ## Results
 

@@ -8,6 +8,7 @@
 
 **Open:** The half with the lowest id sees the same whether the third sequencer is down or in the other half. It would have to serve in the
 first case and must not in the second. So a rule can only choose between this outage, two halves that serve, and a serving half whose events
-cannot be delivered. The rule is unchanged, and the manual states this case.
+cannot be delivered. Remembering that the sequencer was down before the split does not help: it can restart in the other half, unseen.
+Two serving halves would break a safety promise, and in this outage no event could be delivered anyway, so the rule is unchanged.
 
 **Expected failure:** `SwitchMajorityTest`.

@@ -3,11 +3,16 @@ package io.callswitch.assembly;
 import static io.callswitch.assembly.TestCluster.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.callswitch.delivery.StreamRequest;
+import io.callswitch.feed.proto.Filter;
 import io.callswitch.protocol.Groups;
+import io.callswitch.testing.ExpectedFailure;
 import io.callswitch.testkit.DelayRange;
 import io.callswitch.testkit.LinkConditions;
 import io.callswitch.testkit.SimulatedNetwork;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -71,6 +76,26 @@ class GrayFailureTest {
         }
         meter.measureStallMicros(() -> {}, 3 * SECOND);
         assertThat(cluster.readStatus().warnings()).singleElement().asString().startsWith("gateway-2 ");
+    }
+
+    @Test
+    @ExpectedFailure(bug = "J12", message = "warnings")
+    void gatewayIsDegradedIfOnlyItsLinkToTheConsumersIsSlow() {
+        List<TestStream> slowStreams = new ArrayList<>();
+        for (String gatewayId : cluster.gatewayIds) {
+            for (int index = 0; index < 5; index++) {
+                var source = new StreamRequest.Ephemeral("application-" + index, Filter.getDefaultInstance(), false);
+                TestStream stream = TestStream.openStream(cluster, gatewayId, source, OptionalLong.empty());
+                if (gatewayId.equals("gateway-2")) {
+                    slowStreams.add(stream);
+                }
+            }
+        }
+        meter.measureStallMicros(() -> slowStreams.forEach(stream -> stream.writable = false), 3 * SECOND);
+        assertThat(slowStreams).allMatch(stream -> !stream.events.isEmpty());
+        assertThat(cluster.readStatus().warnings())
+                .as("warnings")
+                .anyMatch(warning -> warning.startsWith("gateway-2 "));
     }
 
     private void assertBriefStall(Runnable fault, long maxStallMicros) {

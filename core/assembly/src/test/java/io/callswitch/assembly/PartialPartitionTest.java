@@ -3,11 +3,19 @@ package io.callswitch.assembly;
 import static io.callswitch.assembly.TestCluster.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.callswitch.protocol.CallIds;
+import io.callswitch.protocol.Groups;
+import io.callswitch.protocol.proto.Command;
+import io.callswitch.protocol.proto.CommandResult;
 import io.callswitch.replication.ReplicationSettings;
+import io.callswitch.shard.CallView;
+import io.callswitch.shard.routing.ShardRequest;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class PartialPartitionTest {
     private final TestCluster cluster = new TestCluster(1, 3, ReplicationSettings.createDefault());
@@ -46,6 +54,59 @@ class PartialPartitionTest {
         assertThat(splitTraffic.confirmedResults)
                 .isNotEmpty()
                 .allMatch(result -> split.delivered.hasCall(result.getCallId()));
+    }
+
+    @Test
+    void isolatedOwnerAmongSixSwitchNodesReportsOfflineInTime() {
+        var large = new TestCluster(1, 6, ReplicationSettings.createDefault());
+        large.simulation.runFor(20 * SECOND);
+        String callId = new TestTraffic(large).createCall().getCallId();
+        String ownerId = large.getOwnerId(CallIds.parseShard(callId));
+
+        large.simulation.getNetwork().isolate(ownerId);
+        long startMicros = large.simulation.getNowMicros();
+        CallView view = large.waitForValue(
+                callback -> large.getNode(ownerId).getCallRequests().readCall("test", callId, callback));
+
+        assertThat(view.offline()).isTrue();
+        assertThat(large.simulation.getNowMicros() - startMicros).isLessThanOrEqualTo(800_000);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"gateway-3", "gateway-4", "switch-3"})
+    void rebuildsEmptyDiskWhileItsLinkToTheControllerLeaderIsCut(String nodeId) {
+        String leaderId = cluster.getOwnerId(Groups.CONTROLLER);
+        assertThat(leaderId).isNotEqualTo(nodeId);
+        cluster.simulation.getNetwork().partition(List.of(nodeId), List.of(leaderId));
+        cluster.simulation.runFor(3 * SECOND);
+
+        cluster.loseDisks(List.of(nodeId));
+        cluster.simulation.runFor(30 * SECOND);
+
+        assertThat(cluster.getNode(nodeId).isReady()).isTrue();
+    }
+
+    @Test
+    void reportsHowLongCommandWaitedForUnreachableTrunk() {
+        String callId = traffic.createCall().getCallId();
+        String otherCallId = traffic.createCall().getCallId();
+        cluster.simulation.runFor(SECOND);
+        assertThat(submitHangup(otherCallId).getWaitMicros()).isLessThan(100_000);
+        cluster.simulation.getNetwork().isolate(TestCluster.PHONES_ID);
+        cluster.simulation.runFor(SECOND);
+
+        long startMicros = cluster.simulation.getNowMicros();
+        long waitMicros = submitHangup(callId).getWaitMicros();
+
+        assertThat(waitMicros).isGreaterThan(SECOND);
+        assertThat(cluster.simulation.getNowMicros() - startMicros - waitMicros).isBetween(0L, 100_000L);
+    }
+
+    private CommandResult submitHangup(String callId) {
+        ShardRequest request = ShardRequest.ofCommand(
+                "test", callId, traffic.createCommand(Command.Type.HANGUP).build());
+        return cluster.waitForValue(
+                callback -> cluster.getEntryNode().getCallRequests().submitCommand(request, callback));
     }
 
     @Test

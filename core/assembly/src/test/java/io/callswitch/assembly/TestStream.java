@@ -19,14 +19,21 @@ final class TestStream implements StreamSink {
     final List<Event> events = new ArrayList<>();
     final List<ErrorCode> errors = new ArrayList<>();
     long consumerEpoch;
+    boolean writable = true;
 
     static TestStream openStream(TestCluster cluster, StreamRequest.Source source, OptionalLong afterOffset) {
+        TestStream stream = openStream(cluster, "gateway-1", source, afterOffset);
+        cluster.simulation.runFor(3 * TestCluster.SECOND);
+        return stream;
+    }
+
+    static TestStream openStream(
+            TestCluster cluster, String gatewayId, StreamRequest.Source source, OptionalLong afterOffset) {
         var stream = new TestStream();
-        DeliveryLoop loop = Objects.requireNonNull(cluster.getNode("gateway-1").getGateway())
+        DeliveryLoop loop = Objects.requireNonNull(cluster.getNode(gatewayId).getGateway())
                 .getLoops()
                 .getFirst();
         loop.getScheduler().execute(() -> loop.openStream(new StreamRequest(source, afterOffset), stream));
-        cluster.simulation.runFor(3 * TestCluster.SECOND);
         return stream;
     }
 
@@ -42,7 +49,7 @@ final class TestStream implements StreamSink {
 
     @Override
     public boolean isWritable() {
-        return true;
+        return writable;
     }
 
     @Override

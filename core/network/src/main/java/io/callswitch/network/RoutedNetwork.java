@@ -12,10 +12,12 @@ import io.callswitch.runtime.PeerFormats;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -24,7 +26,8 @@ import org.slf4j.LoggerFactory;
  * A {@link Network} that reaches a node through one other node while the link between the two is cut, in one direction or both.
  *
  * <p>Only the nodes of {@link #addPeer} can be an origin, a relay or a destination. The relay names the origin from its
- * authenticated connection, forwards only over a direct link, and drops what that link has no room for.
+ * authenticated connection, forwards only over a direct link, and drops what that link has no room for. A node with an
+ * empty disk knows no member, so until its first {@link #addPeer} it keeps a route to each node that addresses it.
  */
 public final class RoutedNetwork implements Network {
     static final Channel<RoutingMessage> CHANNEL = new Channel<>(Channel.Id.ROUTING, RoutingMessage.parser());
@@ -35,6 +38,7 @@ public final class RoutedNetwork implements Network {
     private final Environment environment;
     private final Network links;
     private final Map<String, PeerRoute> routes = new LinkedHashMap<>();
+    private final Set<String> memberIds = new HashSet<>();
     private final Map<Integer, Registration<?>> registrationsByChannel = new HashMap<>();
     private final List<ConnectionListener> listeners = new ArrayList<>();
     private final RouteEvents events = new RouteEvents();
@@ -99,15 +103,20 @@ public final class RoutedNetwork implements Network {
     @Override
     public void addPeer(String nodeId, String address) {
         if (!nodeId.equals(environment.nodeId())) {
-            routes.computeIfAbsent(nodeId, _ -> new PeerRoute(nodeId, environment, events));
+            if (memberIds.isEmpty() && !routes.isEmpty()) {
+                // The caller adds the other members first.
+                environment.scheduler().execute(this::removeRoutesOfNonMembers);
+            }
+            memberIds.add(nodeId);
+            addRoute(nodeId);
         }
         links.addPeer(nodeId, address);
     }
 
     @Override
     public void removePeer(String nodeId) {
-        routes.remove(nodeId);
-        countRelayedPeers();
+        memberIds.remove(nodeId);
+        removeRoutesOfNonMembers();
         links.removePeer(nodeId);
     }
 
@@ -119,6 +128,26 @@ public final class RoutedNetwork implements Network {
     @Override
     public PeerFormats getFormats() {
         return links.getFormats();
+    }
+
+    private PeerRoute addRoute(String nodeId) {
+        return routes.computeIfAbsent(nodeId, _ -> new PeerRoute(nodeId, environment, events));
+    }
+
+    private @Nullable PeerRoute resolveRoute(String nodeId) {
+        return memberIds.isEmpty() ? addRoute(nodeId) : routes.get(nodeId);
+    }
+
+    private void removeRoutesOfNonMembers() {
+        routes.keySet().retainAll(memberIds);
+        countRelayedPeers();
+    }
+
+    /** A removed node learns of no revocation, so it may not forward its clients' requests. */
+    private boolean mayUseChannel(String nodeId, Channel.Id channelId) {
+        return (channelId != Channel.Id.REQUESTS && channelId != Channel.Id.FEED)
+                || memberIds.contains(nodeId)
+                || nodeId.equals(environment.nodeId());
     }
 
     private @Nullable PeerRoute findRelayedRoute(String peerId) {
@@ -135,21 +164,20 @@ public final class RoutedNetwork implements Network {
     private boolean admitDirectMessage(String senderId, Channel.Id channelId) {
         PeerRoute route = routes.get(senderId);
         if (route == null) {
-            // A removed node learns of no revocation, so it may not forward its clients' requests.
-            return senderId.equals(environment.nodeId())
-                    || (channelId != Channel.Id.REQUESTS && channelId != Channel.Id.FEED);
+            return mayUseChannel(senderId, channelId);
         }
         route.inactivity.recordMessage();
         boolean admitted = route.inboundOrder.acceptsDirectMessages();
         droppedMessageCount += admitted ? 0 : 1;
-        return admitted;
+        return admitted && (!memberIds.isEmpty() || mayUseChannel(senderId, channelId));
     }
 
     private void handleRoutingMessage(String senderId, RoutingMessage message) {
-        PeerRoute sender = routes.get(senderId);
+        PeerRoute sender = resolveRoute(senderId);
         if (sender == null) {
             if (message.hasProbe() && message.getAddressCase() == RoutingMessage.AddressCase.ADDRESS_NOT_SET) {
-                // A node with an empty disk knows no member. Its default route replaces the relayed one of its previous
+                // A node with an old disk may not know the sender. Its default route replaces the relayed one of its
+                // previous
                 // process.
                 links.send(
                         senderId,
@@ -164,7 +192,7 @@ public final class RoutedNetwork implements Network {
         switch (message.getAddressCase()) {
             case DESTINATION_ID -> forwardMessage(senderId, message);
             case ORIGIN_ID -> {
-                PeerRoute origin = routes.get(message.getOriginId());
+                PeerRoute origin = resolveRoute(message.getOriginId());
                 if (origin != null) {
                     handleBody(origin, senderId, message);
                 }
@@ -175,7 +203,7 @@ public final class RoutedNetwork implements Network {
 
     private void forwardMessage(String originId, RoutingMessage message) {
         String destinationId = message.getDestinationId();
-        if (routes.containsKey(destinationId) && links.isWritable(destinationId)) {
+        if (memberIds.contains(destinationId) && links.isWritable(destinationId)) {
             forwardedBytes += message.getPayload().getContent().size();
             links.send(
                     destinationId,
@@ -196,7 +224,8 @@ public final class RoutedNetwork implements Network {
                         registrationsByChannel.get(message.getPayload().getChannelNumber());
                 if (!origin.inboundOrder.admitRoute(message.getRoute())) {
                     droppedMessageCount++;
-                } else if (registration != null) {
+                } else if (registration != null
+                        && mayUseChannel(origin.peerId, registration.channel().id())) {
                     registration.deliverPayload(origin.peerId, message.getPayload());
                 }
             }

@@ -44,7 +44,7 @@ public final class CallRequests {
                     Result.ofError(ErrorCode.INVALID_REQUEST, "A call is created by the type originate or incoming."));
             return;
         }
-        submitCommand(ShardRequest.ofCreation(application, command), callback);
+        submitCommand(ShardRequest.ofCreation(application, command), omitWaitTime(callback));
     }
 
     /** Runs a command on the call or conference {@code targetId}. */
@@ -55,10 +55,10 @@ public final class CallRequests {
                     ErrorCode.INVALID_REQUEST, "The types originate and incoming do not apply to an existing call."));
             return;
         }
-        submitCommand(ShardRequest.ofCommand(application, targetId, command), callback);
+        submitCommand(ShardRequest.ofCommand(application, targetId, command), omitWaitTime(callback));
     }
 
-    /** Runs a command whose request another thread has prepared. */
+    /** Runs a command whose request another thread has prepared. Only this method's result has {@code wait_micros}. */
     public void submitCommand(ShardRequest request, Consumer<Result<CommandResult>> callback) {
         submitRequest(
                 request.getApplicationKey(),
@@ -109,6 +109,11 @@ public final class CallRequests {
                         reply instanceof Reply.Failed(Problem problem)
                                 ? new Result.Failure<>(problem)
                                 : Result.of(toValue.apply(reply))));
+    }
+
+    private static Consumer<Result<CommandResult>> omitWaitTime(Consumer<Result<CommandResult>> callback) {
+        return result -> callback.accept(
+                result.map(value -> value.toBuilder().clearWaitMicros().build()));
     }
 
     private static CallView toView(CallRead read, boolean offline) {

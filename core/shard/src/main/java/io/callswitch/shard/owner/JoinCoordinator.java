@@ -250,6 +250,7 @@ final class JoinCoordinator {
 
         /** If a signal that the join waits for is behind its own lock, the join times out, and its retry follows that signal. */
         private boolean waitBeforeRelease(WireCall addressed, Vote reply) {
+            task.recordRun();
             return reply instanceof Prepared prepared
                     && (releaseWaits.waitBeforeCommand(addressed, addressed, task, this)
                             || releaseWaits.waitBeforeCommand(addressed, wrapSource(prepared), task, this));

@@ -1,6 +1,7 @@
 package io.callswitch.shard.owner;
 
 import io.callswitch.protocol.Problem;
+import io.callswitch.protocol.proto.CommandResult;
 import io.callswitch.shard.routing.Attempt;
 import io.callswitch.shard.routing.Reply;
 import io.callswitch.shard.routing.ShardRequest;
@@ -9,15 +10,19 @@ import java.util.function.Consumer;
 
 /** A command, signal or read at its owner. Its handler starts over each time that it runs. */
 final class RequestTask implements Task, Attempt {
+    private final SwitchContext node;
     private final Lanes lanes;
     private final Attempt attempt;
     private final ShardRequest request;
     private final Consumer<RequestTask> handler;
     private long joinStartedAtMicros;
     private long firstRunMicros;
+    private long waitStartMicros = Long.MAX_VALUE;
+    private long waitMicros;
 
-    RequestTask(Lanes lanes, Attempt attempt, Consumer<RequestTask> handler) {
-        this.lanes = lanes;
+    RequestTask(SwitchContext node, Attempt attempt, Consumer<RequestTask> handler) {
+        this.node = node;
+        this.lanes = node.lanes();
         this.request = attempt.getRequest();
         this.attempt = attempt;
         this.handler = handler;
@@ -30,7 +35,11 @@ final class RequestTask implements Task, Attempt {
 
     @Override
     public void sendReply(Reply reply) {
-        lanes.runEffect(attempt.prepareReply(reply));
+        lanes.runEffect(attempt.prepareReply(
+                waitMicros > 0 && reply instanceof Reply.Succeeded(CommandResult result)
+                        ? new Reply.Succeeded(
+                                result.toBuilder().setWaitMicros(waitMicros).build())
+                        : reply));
     }
 
     @Override
@@ -54,8 +63,16 @@ final class RequestTask implements Task, Attempt {
         return Math.min(firstRunMicros, nowMicros);
     }
 
+    /** Extends the reply's {@code wait_micros} until now. A request runs again only after it has waited. */
+    void recordRun() {
+        long nowMicros = node.getMonotonicMicros();
+        waitStartMicros = Math.min(waitStartMicros, nowMicros);
+        waitMicros = nowMicros - waitStartMicros;
+    }
+
     @Override
     public void run() {
+        recordRun();
         handler.accept(this);
     }
 

@@ -135,7 +135,7 @@ public final class ShardOwner {
 
     public void handleAttempt(Attempt attempt) {
         node.trunks().admitTrunk(attempt.getRequest().getCommand().getTrunk());
-        tasks.submitTask(new RequestTask(node.lanes(), attempt, requestHandler));
+        tasks.submitTask(new RequestTask(node, attempt, requestHandler));
     }
 
     public void handleJoinMessage(String senderId, JoinMessage message) {

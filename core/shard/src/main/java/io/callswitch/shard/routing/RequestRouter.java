@@ -4,6 +4,7 @@ import io.callswitch.protocol.ClusterView;
 import io.callswitch.protocol.ErrorCode;
 import io.callswitch.protocol.Problem;
 import io.callswitch.protocol.Trunks;
+import io.callswitch.replication.ReplicatedLog;
 import io.callswitch.replication.Replication;
 import io.callswitch.runtime.Environment;
 import io.callswitch.runtime.Metrics;
@@ -303,7 +304,10 @@ public final class RequestRouter {
         }
         long nowMicros = scheduler.getMonotonicMicros();
         String ownerId = findOwner(route);
-        boolean isolated = !cluster.isOnline() && (ownerId == null || ownerId.equals(localNodeId));
+        // The voters of a shard have faster heartbeats than the other switch nodes, on which isOnline depends.
+        ReplicatedLog log = replication.getLog(route.shard);
+        boolean isolated = (!cluster.isOnline() || (log != null && log.isIsolated()))
+                && (ownerId == null || ownerId.equals(localNodeId));
         for (PendingRequest pending : List.copyOf(route.requests.values())) {
             long timeoutMicros =
                     pending.mayHaveEffect() ? settings.unknownTimeoutMicros() : settings.offlineTimeoutMicros();

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.callswitch.protocol.Health;
 import io.callswitch.protocol.proto.Command;
 import io.callswitch.shard.admission.QueueingCluster.Source;
+import io.callswitch.testing.ExpectedFailure;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -235,6 +236,32 @@ class AdmissionTest {
 
         assertThat(restarted.maxDelayMillis).isGreaterThan(1000);
         assertThat(retries.refusedCount).isZero();
+    }
+
+    @Test
+    void usesTheWholeCapacityUntilTheRetriesOfColdStartHaveCleared() {
+        var cold = new QueueingCluster();
+        cold.runSeconds(25);
+        Source peak = cold.addCalls("trunk", 0, 700);
+        peak.retries = true;
+        cold.addCommands("router", 0, Command.Type.HOLD, 15_000);
+        cold.actionsPerSecond = 18_000;
+        cold.runSeconds(15);
+        assertThat(peak.refusedCount).isPositive();
+
+        cold.actionsPerSecond = 25_000;
+        cold.runSeconds(25);
+        assertThat(cold.servedCount).isGreaterThan(25L * cold.actionsPerSecond * 95 / 100);
+        cold.runSeconds(30);
+        assertThat(peak.refusedCount).isZero();
+    }
+
+    @Test
+    @ExpectedFailure(bug = "J34", message = "delay of live calls")
+    void keepsLatencyDuringFloodOfSignals() {
+        cluster.addSignals(40_000);
+        cluster.runSeconds(20);
+        assertThat(cluster.maxDelayMillis).as("delay of live calls").isLessThan(200);
     }
 
     @Test

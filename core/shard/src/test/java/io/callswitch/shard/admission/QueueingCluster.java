@@ -138,6 +138,11 @@ final class QueueingCluster implements ClusterView {
                 rate, 1, () -> nodes.get(nodeIndex).admitCommand(application, type, simulation.getNowMicros()) == null);
     }
 
+    /** Signals pass no admission. */
+    Source addSignals(int rate) {
+        return new Source(rate, 1, () -> true);
+    }
+
     /** Steps the wall clock of the first node, which measures the ages of events by it. */
     void stepClock(int stepMillis) {
         simulation.getMachine(NODE_IDS.getFirst()).jumpWallClock(stepMillis * 1000L);
