@@ -96,8 +96,26 @@ class AncestorIdTest {
     }
 
     @Test
-    @ExpectedFailure(bug = "cluster-4", message = "resent dial")
-    void repeatsNoCommandOfOverflowedConferenceInAnotherConference() {
+    @ExpectedFailure(bug = "cluster-4", message = "effects of the dial")
+    void repeatsNoCommandOfOverflowedConferenceAfterOnePartyMoves() {
+        activateFormat3();
+        CommandResult party = cluster.createCallIn(0);
+        String firstId = joinCalls(cluster.createCallIn(0).getCallId(), party).getConferenceId();
+        var dial = cluster.createCommand(Command.Type.DIAL).setTo("200");
+        cluster.sendCommand(firstId, dial).awaitValue();
+        runCommands(firstId, createUpdates(17_000));
+        var leave = cluster.createCommand(Command.Type.LEAVE_CONFERENCE).setLegId(party.getLegId());
+        String partyId = cluster.sendCommand(firstId, leave).awaitValue().getSuccessors(0);
+        CommandResult joined = joinCalls(cluster.createCallIn(3).getCallId(), party.toBuilder().setCallId(partyId).build());
+        cluster.sendCommand(joined.getConferenceId(), dial);
+        cluster.runFor(SECOND);
+
+        assertThat(cluster.getCall(joined.getCallId()).getSequence()).as("effects of the dial").isEqualTo(joined.getSequence());
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 3})
+    void repeatsNoCommandOfOverflowedConferenceInAnotherConference(int secondShard) {
         activateFormat3();
         String firstId = joinCalls(cluster.createCallIn(0).getCallId(), cluster.createCallIn(0))
                 .getConferenceId();
@@ -109,7 +127,7 @@ class AncestorIdTest {
         joinCalls(firstId, cluster.createCallIn(0));
         CommandResult first =
                 cluster.sendCommand(firstId, cluster.createUpdate()).awaitValue();
-        String secondId = joinCalls(cluster.createCallIn(3).getCallId(), cluster.createCallIn(3))
+        String secondId = joinCalls(cluster.createCallIn(secondShard).getCallId(), cluster.createCallIn(3))
                 .getConferenceId();
         CommandResult merged = joinCalls(secondId, first);
 

@@ -97,7 +97,7 @@ final class Outcomes {
         if (outcome == null) {
             outcome = state.getInheritedOutcomes()
                     .findOutcome(applied, key, request.getFingerprint(), addressesConference);
-            if (outcome == null && applied.hasAncestorIds() && handleAncestorCommand(task, applied)) {
+            if (outcome == null && applied.hasAncestorIds() && handleAncestorCommand(task, applied, call)) {
                 return true;
             }
             if (outcome == null && state.getGenerations().mayLackOutcomes(callNumber)) {
@@ -133,7 +133,7 @@ final class Outcomes {
     }
 
     /** Returns false unless an ancestor of {@code call} may have run a command whose request id is no UUIDv7. Then {@code task} is answered. */
-    private boolean handleAncestorCommand(RequestTask task, CallRecord call) {
+    private boolean handleAncestorCommand(RequestTask task, CallRecord call, WireCall proposed) {
         ShardRequest request = task.getRequest();
         if (RequestIds.parseTimeMicros(request.getCommand().getRequestId()) > 0) {
             return false;
@@ -146,7 +146,9 @@ final class Outcomes {
             return true;
         }
         // A hangup cannot take effect twice, and a call must always be able to end.
-        if (request.getCommand().getType() == Command.Type.HANGUP
+        // One for an absent leg may have succeeded, so it must not be rejected.
+        String legId = request.getCommand().getLegId();
+        if ((request.getCommand().getType() == Command.Type.HANGUP && (legId.isEmpty() || proposed.findLeg(legId) != null))
                 || !state.getInheritedOutcomes()
                         .mayLackAncestorIds(call, request.addressesConference(), proposer.getClockMicros())) {
             return false;

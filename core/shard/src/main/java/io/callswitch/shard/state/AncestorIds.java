@@ -106,6 +106,13 @@ record AncestorIds(ByteString encoded) {
         return new AncestorIds(merged.build().toByteString());
     }
 
+    /** Returns the form for the successor of an absorbed conference, whose new conference id does not store these outcomes. */
+    AncestorIds convertToCallCommands() {
+        StoredAncestorIds.Builder stored = Messages.parseMessage(StoredAncestorIds.parser(), encoded).toBuilder();
+        stored.getAncestorsBuilderList().forEach(ancestor -> ancestor.setHasCallCommands(true));
+        return new AncestorIds(stored.setCallOverflowMicros(stored.getOverflowMicros()).build().toByteString());
+    }
+
     static long hashCommand(long key, int fingerprint, boolean rejected) {
         return ((key ^ fingerprint) << 1) | (rejected ? 1 : 0);
     }

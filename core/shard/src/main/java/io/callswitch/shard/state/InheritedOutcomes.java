@@ -77,7 +77,7 @@ public final class InheritedOutcomes {
         return new Inheritance(
                         collectLatest(source, droppedIds),
                         droppedIds,
-                        AncestorIds.mergeAll(listAncestorIds(source, passesAncestorIds), clock))
+                        AncestorIds.mergeAll(listAbsorbedAncestorIds(source, passesAncestorIds), clock))
                 .encodeInheritance();
     }
 
@@ -103,7 +103,7 @@ public final class InheritedOutcomes {
         ancestorIds.addAll(
                 secondParent == 0
                         ? List.of(remote.ancestorIds())
-                        : listAncestorIds(calls.getCall(secondParent), passesAncestorIds));
+                        : listAbsorbedAncestorIds(calls.getCall(secondParent), passesAncestorIds));
         return new CallOrigin(
                 firstParent,
                 secondParent,
@@ -112,6 +112,14 @@ public final class InheritedOutcomes {
                         mergeByTime(first, second, Outcome.toSeconds(clock.getClockMicros())),
                         droppedIds,
                         AncestorIds.mergeAll(ancestorIds, clock)));
+    }
+
+    /** {@code source} is the second source of a join, whose conference id ends with it. */
+    private List<AncestorIds> listAbsorbedAncestorIds(CallRecord source, boolean includesSource) {
+        List<AncestorIds> parts = listAncestorIds(source, includesSource);
+        return source.wrapState().getConferenceId().isEmpty()
+                ? parts
+                : parts.stream().map(AncestorIds::convertToCallCommands).toList();
     }
 
     private List<AncestorIds> listAncestorIds(CallRecord source, boolean includesSource) {
