@@ -1,5 +1,8 @@
-# The timers of large calls block each owner in turn (open)
+# The timers of large calls blocked each owner in turn
 
 - **Found by:** an independent test of limits (a model).
-- **Cause:** `CallTimers.fireDueTimers` ends all due calls in one task, with no bound on time.
-- **Open:** The budget of [calls-17](calls-17-state-copies-in-flight.md) may bound it now. That was not checked.
+- **How it showed:** 30 calls with 250 legs and 1,024 playbacks had one deadline. Other calls failed for over a minute.
+- **Cause:** `CallTimers.fireDueTimers` ended all due calls in one task, so the owner was deposed before it committed. The budget of [calls-17](calls-17-state-copies-in-flight.md) counted only the small state of an ended call.
+- **Fix:** That budget also counts the state that each event copies. The end of a large call therefore commits before the next is computed, whether a timer, a command or a lost trunk causes it.
+- **Cost:** A shard ends about one such call a tick.
+- **Test:** `LargeCallTimersTest`

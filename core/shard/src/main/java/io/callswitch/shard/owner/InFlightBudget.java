@@ -9,12 +9,18 @@ import io.callswitch.calls.Transition;
 final class InFlightBudget {
     private static final long MAX_BYTES = 2 << 20;
 
+    /** About what the leg or playback of one closing event adds to its call's state. */
+    private static final long STATE_BYTES_PER_EVENT = 16;
+
     private long usedBytes;
     private Runnable resumeListener = () -> {};
 
-    /** Returns the size of the states and directives that the entry of {@code transition} retains. */
+    /**
+     * Returns the size of the states and directives that the entry of {@code transition} retains, plus that of the state copies of its events. Those
+     * make the end of a large call exhaust the budget, so that its entry commits before the next one is computed.
+     */
     static long estimateBytes(Transition transition) {
-        long bytes = 0;
+        long bytes = STATE_BYTES_PER_EVENT * transition.eventCount() * (transition.eventCount() - 1) / 2;
         for (int index = 0; index < transition.changes().size(); index++) {
             bytes += transition.changes().get(index).call().getSizeBytes();
         }
