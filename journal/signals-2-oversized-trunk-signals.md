@@ -5,7 +5,7 @@
 - **Cause:** only the receiver of a frame checked a size, so each sender repeated the same frame.
 - **Fix:** `TrunkClient.sendSignal` throws above 64 KiB, before it numbers the signal. The protocol cannot reject one signal, so a node that still receives
   one logs a warning and applies it without its content. The publisher truncates an event over 2 MiB that an earlier release saved to 65,536 characters.
+  A gateway does the same when it renders one that is already in the feed.
 - **Rejected:** publishing a saved large event in a message of its own, which frees the shard but stops every Java consumer.
 - **Cost:** such a saved event loses the rest of its `text` or `user_data`.
-- **Open:** an event over 16 MiB of JSON that an earlier release has already put in the feed still stops a Java consumer, until it moves past that offset.
-- **Tests:** `TrunkTest.discardsContentOfOversizedSignalsAndAppliesLaterOnes` and `publishesSavedOversizedSignalTruncated`.
+- **Tests:** `TrunkTest.discardsContentOfOversizedSignalsAndAppliesLaterOnes` and `publishesSavedOversizedSignalTruncated`; `OversizedSignalsTest`.

@@ -1,5 +1,6 @@
 package io.callswitch.calls.json;
 
+import io.callswitch.calls.OversizedSignals;
 import io.callswitch.calls.HangupCause;
 import io.callswitch.calls.WireEvent;
 import io.callswitch.protocol.proto.AttributeChanges;
@@ -19,7 +20,7 @@ import java.util.List;
 /** Renders the public JSON of events from their encoded form. An instance reuses a buffer, so it is not thread-safe. */
 public final class EventJson {
     /** The highest field number that an event, or a message within one, may have. */
-    public static final int MAX_FIELD_NUMBER = 31;
+    public static final int MAX_FIELD_NUMBER = 32;
 
     private static final int INITIAL_CAPACITY = 2048;
     private static final Event.PayloadCase[] PAYLOAD_CASES = Event.PayloadCase.values();
@@ -33,7 +34,8 @@ public final class EventJson {
     }
 
     /** Returns UTF-8 with no line break, which starts with the property {@code offset} and ends with {@code data}. */
-    public byte[] renderEncodedEvent(long offset, WireMessage event) {
+    public byte[] renderEncodedEvent(long offset, WireMessage storedEvent) {
+        WireMessage event = OversizedSignals.truncateIfOversized(storedEvent);
         output.startDocument();
         output.writeNumber("offset", offset);
         output.writeString("call_id", event, Event.CALL_ID_FIELD_NUMBER);

@@ -1,5 +1,6 @@
 package io.callswitch.shard.publication;
 
+import io.callswitch.calls.OversizedSignals;
 import com.google.protobuf.ByteString;
 import io.callswitch.calls.CallContext;
 import io.callswitch.calls.CallEngine;
