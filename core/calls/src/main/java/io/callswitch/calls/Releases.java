@@ -37,7 +37,7 @@ final class Releases {
         boolean bridged = call.getReleasePolicy() != ReleasePolicy.KEEP;
         if (parties.size() == 1) {
             WireLeg party = parties.getFirst();
-            return staysAlone(call, party) || (!bridged && !party.isDialed());
+            return staysAlone(call, party) || (!bridged && !LegacyCalls.isDialed(call, party));
         }
         // Without a customer, the targets of a bridge or transfer count as dialed parties.
         boolean onlyTargets = bridged
@@ -47,7 +47,7 @@ final class Releases {
                         || parties.stream().allMatch(WireLeg::isUnansweredTarget));
         // Dialed parties continue if two of them talk, or if a customer waits for one that rings.
         return (!onlyTargets
-                        && parties.stream().anyMatch(leg -> !leg.isDialed() || (leg.isAnswered() && !leg.hasAgent())))
+                        && parties.stream().anyMatch(leg -> !LegacyCalls.isDialed(call, leg) || (leg.isAnswered() && !leg.hasAgent())))
                 || parties.stream().filter(WireLeg::isAnswered).count() >= 2;
     }
 

@@ -67,6 +67,7 @@ final class TransitionBuilder {
     CallEditor editCall(WireCall call) {
         var editor = new CallEditor(this, call);
         editors.add(editor);
+        LegacyCalls.restoreStayAnswer(editor);
         return editor;
     }
 
