@@ -1,5 +1,8 @@
 package io.callswitch.backup;
 
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.HashMap;
+import java.util.Map;
 import com.google.protobuf.ByteString;
 import io.callswitch.backup.proto.BackupState;
 import io.callswitch.backup.proto.EventChunk;
@@ -77,6 +80,10 @@ public final class RestoredCluster {
 
     public Generation getGeneration() {
         return generation;
+    }
+
+    EventBatch getClosingEvents() {
+        return closingEvents;
     }
 
     public int getEndedCallCount() {
@@ -164,12 +171,40 @@ public final class RestoredCluster {
         return calls.copyCalls();
     }
 
+    /**
+     * Returns the time of the last event of each call from a checkpoint of release 0.1.0, which did not store it. If that event has
+     * expired, the call was still live at the oldest retained event, or at the backup if there is none.
+     */
+    private Map<String, Long> findMissingTimes(List<LiveCall> calls) {
+        Map<String, Long> microsByCallId = new HashMap<>();
+        calls.stream()
+                .filter(call -> call.timeMicros() == 0)
+                .forEach(call -> microsByCallId.put(call.decodeState().getCallId(), state.getTimeMicros()));
+        if (microsByCallId.isEmpty()) {
+            return microsByCallId;
+        }
+        var isOldest = new AtomicBoolean(true);
+        readEvents(
+                BackupDirectory.getStartOffset(state),
+                state.getFeed().getEndOffset(),
+                batch -> batch.getEvents().forEach(encoded -> {
+                    Event event = Messages.parseMessage(Event.parser(), encoded);
+                    if (isOldest.getAndSet(false)) {
+                        microsByCallId.replaceAll((_, _) -> event.getTimeMicros());
+                    }
+                    microsByCallId.replace(event.getCallId(), event.getTimeMicros());
+                }));
+        return microsByCallId;
+    }
+
     private EventBatch endCalls(List<LiveCall> calls, long nowMicros) {
         var block = new EventBlockBuilder();
+        Map<String, Long> missingMicrosByCallId = findMissingTimes(calls);
         for (LiveCall call : calls) {
+            var wrapped = new WireCall(call.wrapState());
+            long lastEventMicros = missingMicrosByCallId.getOrDefault(wrapped.getCallId(), call.timeMicros());
             Transition transition = CallEngine.endAfterDataLoss(
-                    new WireCall(call.wrapState()),
-                    _ -> call.timeMicros(),
+wrapped, _ -> lastEventMicros,
                     new ClosingContext(nowMicros, generation.getFirstTerm(), call.owner()));
             block.addBlock(transition.eventBlock(), transition.eventCount());
         }
