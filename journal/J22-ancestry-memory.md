@@ -2,4 +2,5 @@
 
 - **Found by:** a review of the journal (a model).
 - **Symptom:** Feed replicas keep 48 bytes for each of its joins and splits. See [the earlier work](bounded-inheritance.md).
-- **Open:** No further fix was tried, and no test shows it.
+- **Open:** A filter may name any ancestor, so an exact answer needs state that grows with their number, and a limit would silently omit events. Moving the edges to disk was not tried.
+- **Test:** The expected failure `LineageTest.boundsAncestryOfOneLiveCall`

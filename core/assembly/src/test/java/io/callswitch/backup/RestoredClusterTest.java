@@ -22,11 +22,25 @@ class RestoredClusterTest {
         var disk = new Simulation(1).addMachine("backup").getDisk();
         var directory = new BackupDirectory(disk);
         var block = new WireWriter(0);
-        block.appendDelimited(Event.newBuilder().setCallId(retainedCallId).setSequence(3).setTimeMicros(13_000_000).build().toByteString());
+        block.appendDelimited(Event.newBuilder()
+                .setCallId(retainedCallId)
+                .setSequence(3)
+                .setTimeMicros(13_000_000)
+                .build()
+                .toByteString());
         directory.writeFile(
                 new BackupDirectory.EventFile(1, 1).getName(),
-                EventChunk.newBuilder().setFirstOffset(1).setEventCount(1).setEvents(block.toByteString()).build());
-        var leg = Leg.newBuilder().setLegId("c0-1-1").setTrunk("manual").setState(Leg.State.ANSWERED).setCreatedAtMicros(1_000_000).setAnsweredAtMicros(1_000_000);
+                EventChunk.newBuilder()
+                        .setFirstOffset(1)
+                        .setEventCount(1)
+                        .setEvents(block.toByteString())
+                        .build());
+        var leg = Leg.newBuilder()
+                .setLegId("c0-1-1")
+                .setTrunk("manual")
+                .setState(Leg.State.ANSWERED)
+                .setCreatedAtMicros(1_000_000)
+                .setAnsweredAtMicros(1_000_000);
         var state = BackupState.newBuilder().setTimeMicros(60_000_000).setLiveCallsOffset(1);
         state.getOriginBuilder().setFormatVersion(BackupDirectory.FORMAT_VERSION);
         state.getFeedBuilder().setEndOffset(1);

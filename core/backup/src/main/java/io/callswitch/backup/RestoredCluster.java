@@ -1,8 +1,5 @@
 package io.callswitch.backup;
 
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.HashMap;
-import java.util.Map;
 import com.google.protobuf.ByteString;
 import io.callswitch.backup.proto.BackupState;
 import io.callswitch.backup.proto.EventChunk;
@@ -30,7 +27,10 @@ import io.callswitch.protocol.recovery.Generation;
 import io.callswitch.runtime.Disk;
 import io.callswitch.runtime.Messages;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -204,7 +204,8 @@ public final class RestoredCluster {
             var wrapped = new WireCall(call.wrapState());
             long lastEventMicros = missingMicrosByCallId.getOrDefault(wrapped.getCallId(), call.timeMicros());
             Transition transition = CallEngine.endAfterDataLoss(
-wrapped, _ -> lastEventMicros,
+                    wrapped,
+                    _ -> lastEventMicros,
                     new ClosingContext(nowMicros, generation.getFirstTerm(), call.owner()));
             block.addBlock(transition.eventBlock(), transition.eventCount());
         }

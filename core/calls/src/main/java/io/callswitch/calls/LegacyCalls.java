@@ -29,7 +29,9 @@ final class LegacyCalls {
                 .mapToLong(WireLeg::getAnsweredAtMicros)
                 .filter(answerMicros -> answerMicros >= stay.getEnqueuedAtMicros())
                 .min()
-                .ifPresent(answerMicros -> editor.replaceQueueStay(
-                        stay.toBuilder().setLegId(legId).setAnsweredAtMicros(answerMicros).build()));
+                .ifPresent(answerMicros -> editor.replaceQueueStay(stay.toBuilder()
+                        .setLegId(legId)
+                        .setAnsweredAtMicros(answerMicros)
+                        .build()));
     }
 }

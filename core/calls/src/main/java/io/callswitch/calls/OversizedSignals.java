@@ -1,8 +1,8 @@
 package io.callswitch.calls;
 
-import io.callswitch.protocol.wire.WireMessage;
 import com.google.protobuf.ByteString;
 import io.callswitch.protocol.proto.Event;
+import io.callswitch.protocol.wire.WireMessage;
 import io.callswitch.protocol.wire.WireReader;
 import io.callswitch.protocol.wire.WireWriter;
 
@@ -22,14 +22,18 @@ public final class OversizedSignals {
         WireReader input = WireReader.wrapContent(eventBlock);
         while (input.getRemainingBytes() > 0) {
             ByteString event = input.readRawBytes();
-            output.appendDelimited(event.size() <= MAX_EVENT_BYTES ? event : truncateEvent(WireMessage.wrapContent(event, WireEvent.LAST_FIELD)));
+            output.appendDelimited(
+                    event.size() <= MAX_EVENT_BYTES
+                            ? event
+                            : truncateEvent(WireMessage.wrapContent(event, WireEvent.LAST_FIELD)));
         }
         return output.toByteString();
     }
 
     /** The same for one event that is already in the feed. */
     public static WireMessage truncateIfOversized(WireMessage event) {
-        return event.getFieldBytes(Event.TEXT_FIELD_NUMBER) + event.getFieldBytes(Event.USER_DATA_FIELD_NUMBER) <= MAX_EVENT_BYTES
+        return event.getFieldBytes(Event.TEXT_FIELD_NUMBER) + event.getFieldBytes(Event.USER_DATA_FIELD_NUMBER)
+                        <= MAX_EVENT_BYTES
                 ? event
                 : WireMessage.wrapContent(truncateEvent(event), WireEvent.LAST_FIELD);
     }

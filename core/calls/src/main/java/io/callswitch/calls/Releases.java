@@ -47,7 +47,9 @@ final class Releases {
                         || parties.stream().allMatch(WireLeg::isUnansweredTarget));
         // Dialed parties continue if two of them talk, or if a customer waits for one that rings.
         return (!onlyTargets
-                        && parties.stream().anyMatch(leg -> !LegacyCalls.isDialed(call, leg) || (leg.isAnswered() && !leg.hasAgent())))
+                        && parties.stream()
+                                .anyMatch(leg ->
+                                        !LegacyCalls.isDialed(call, leg) || (leg.isAnswered() && !leg.hasAgent())))
                 || parties.stream().filter(WireLeg::isAnswered).count() >= 2;
     }
 

@@ -22,9 +22,13 @@ class LegacyCallsTest extends CallFixture {
         CallState.Builder stored = node.calls.values().iterator().next().toBuilder();
         stored.getQueueStayBuilder().clearLegId().clearAnsweredAtMicros();
         stored.getLegsBuilderList().forEach(Leg.Builder::clearDialed);
-        Command hangup = Command.newBuilder().setType(Command.Type.HANGUP).setLegId(caller).build();
+        Command hangup = Command.newBuilder()
+                .setType(Command.Type.HANGUP)
+                .setLegId(caller)
+                .build();
 
-        List<Event> events = InMemorySwitch.parseEvents(CallEngine.executeCommand(WireCall.encodeState(stored.build()), hangup, node));
+        List<Event> events = InMemorySwitch.parseEvents(
+                CallEngine.executeCommand(WireCall.encodeState(stored.build()), hangup, node));
 
         assertThat(events)
                 .filteredOn(Event::hasQueueStay)

@@ -20,6 +20,11 @@ class OversizedSignalsTest {
         byte[] json = EventJson.renderEvent(1, event);
 
         assertThat(json.length).isLessThan(16 << 20);
-        assertThat(JsonMapper.shared().readTree(json).at("/data/text").asString().length()).isEqualTo(expectedLength);
+        assertThat(JsonMapper.shared()
+                        .readTree(json)
+                        .at("/data/text")
+                        .asString()
+                        .length())
+                .isEqualTo(expectedLength);
     }
 }

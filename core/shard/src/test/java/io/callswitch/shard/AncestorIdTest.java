@@ -106,11 +106,15 @@ class AncestorIdTest {
         runCommands(firstId, createUpdates(17_000));
         var leave = cluster.createCommand(Command.Type.LEAVE_CONFERENCE).setLegId(party.getLegId());
         String partyId = cluster.sendCommand(firstId, leave).awaitValue().getSuccessors(0);
-        CommandResult joined = joinCalls(cluster.createCallIn(3).getCallId(), party.toBuilder().setCallId(partyId).build());
+        CommandResult joined = joinCalls(
+                cluster.createCallIn(3).getCallId(),
+                party.toBuilder().setCallId(partyId).build());
         cluster.sendCommand(joined.getConferenceId(), dial);
         cluster.runFor(SECOND);
 
-        assertThat(cluster.getCall(joined.getCallId()).getSequence()).as("effects of the dial").isEqualTo(joined.getSequence());
+        assertThat(cluster.getCall(joined.getCallId()).getSequence())
+                .as("effects of the dial")
+                .isEqualTo(joined.getSequence());
     }
 
     @ParameterizedTest

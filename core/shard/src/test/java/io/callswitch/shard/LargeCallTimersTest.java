@@ -1,9 +1,9 @@
 package io.callswitch.shard;
 
-import io.callswitch.protocol.CallIds;
 import static io.callswitch.shard.TestCluster.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.callswitch.protocol.CallIds;
 import io.callswitch.protocol.proto.Command;
 import io.callswitch.protocol.proto.Event;
 import io.callswitch.protocol.proto.EventType;
@@ -18,17 +18,26 @@ class LargeCallTimersTest {
         for (int callCount = 0; callCount < 4; callCount++) {
             String callId = createExpiringCall();
             for (int playbackCount = 0; playbackCount < 1000; playbackCount++) {
-                cluster.sendCommand(callId, cluster.createCommand(Command.Type.PLAY).setMedia("m")).awaitValue();
+                cluster.sendCommand(
+                                callId, cluster.createCommand(Command.Type.PLAY).setMedia("m"))
+                        .awaitValue();
             }
         }
         TestCluster.NODE_IDS.forEach(id -> cluster.getMachine(id).jumpWallClock(600 * SECOND));
         cluster.runFor(10 * SECOND);
 
-        assertThat(cluster.feed.getEvents(EventType.CALL_ENDED)).filteredOn(event -> CallIds.parseShard(event.getCallId()) == 0).extracting(Event::getTimeMicros).hasSize(4).doesNotHaveDuplicates();
+        assertThat(cluster.feed.getEvents(EventType.CALL_ENDED))
+                .filteredOn(event -> CallIds.parseShard(event.getCallId()) == 0)
+                .extracting(Event::getTimeMicros)
+                .hasSize(4)
+                .doesNotHaveDuplicates();
     }
 
     private String createExpiringCall() {
-        String callId = cluster.createCall(TestCluster.GATEWAY, cluster.createOriginate().setMaxDurationMs(600_000)).awaitValue().getCallId();
+        String callId = cluster.createCall(
+                        TestCluster.GATEWAY, cluster.createOriginate().setMaxDurationMs(600_000))
+                .awaitValue()
+                .getCallId();
         if (CallIds.parseShard(callId) == 0) {
             return callId;
         }

@@ -13,12 +13,33 @@ import io.callswitch.protocol.proto.Signal;
 import io.callswitch.shard.owner.JoinCodec;
 import io.callswitch.shard.owner.JoinMessage.Commit;
 import io.callswitch.shard.proto.JoinBatch;
+import io.callswitch.shard.proto.ShardSnapshot;
+import io.callswitch.shard.state.ShardState;
 import io.callswitch.testing.ExpectedFailure;
+import java.io.IOException;
 import org.junit.jupiter.api.Test;
 
 class ShardKnownIssuesTest {
     private final TestCluster cluster = new TestCluster(1, TestCluster.SHORT_RETENTION);
     private final CommandResult call = cluster.createCallIn(0);
+
+    @Test
+    void estimatesProgressOnlyForStateOfFirstRelease() throws IOException {
+        cluster.runFor(10 * SECOND);
+        long dialMicros = cluster.getMachine(GATEWAY).getWallMicros();
+        runCommand(cluster.createCommand(Command.Type.DIAL).setTo("200").setTrunk(Trunks.SIMULATOR));
+        ShardState current = cluster.getOwnerState(0);
+        var snapshot = ShardSnapshot.parseFrom(current.captureSnapshot().get()).toBuilder()
+                .clearLifetimes();
+        ShardState legacy = ShardState.restoreSnapshot(
+                0, ShardSettings.createDefault().retention(), snapshot.build().toByteString());
+
+        assertThat(current.estimateLegacyProgress()).isEmpty();
+        assertThat(legacy.estimateLegacyProgress()).singleElement().satisfies(progress -> {
+            assertThat(progress.getTrunk()).isEqualTo(Trunks.SIMULATOR);
+            assertThat(progress.getConfirmedThroughMicros()).isBetween(dialMicros - SECOND, dialMicros + SECOND);
+        });
+    }
 
     @Test
     void runsCommandOnManualLegAtOnceAfterHandoff() {

@@ -1,7 +1,7 @@
 package io.callswitch.calls.json;
 
-import io.callswitch.calls.OversizedSignals;
 import io.callswitch.calls.HangupCause;
+import io.callswitch.calls.OversizedSignals;
 import io.callswitch.calls.WireEvent;
 import io.callswitch.protocol.proto.AttributeChanges;
 import io.callswitch.protocol.proto.Bill;

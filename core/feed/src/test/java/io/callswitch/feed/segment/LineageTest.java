@@ -7,11 +7,32 @@ import io.callswitch.feed.codec.CallKeys;
 import io.callswitch.feed.proto.Checkpoint;
 import io.callswitch.feed.proto.Filter;
 import io.callswitch.feed.proto.LineageState;
+import io.callswitch.protocol.CallIds;
+import io.callswitch.testing.ExpectedFailure;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 class LineageTest {
+    @Test
+    @ExpectedFailure(bug = "J22", message = "retained bytes")
+    void boundsAncestryOfOneLiveCall() {
+        int edgeCount = 100_000;
+        var state = LineageState.newBuilder().addLiveTargetCallIds(CallIds.formatCallId(0, edgeCount + 1));
+        for (int number = 1; number <= edgeCount; number++) {
+            state.addEdgesBuilder()
+                    .addSourceCallIds(CallIds.formatCallId(0, number))
+                    .addSourceInteractionIds("i0-1")
+                    .addTargetCallIds(CallIds.formatCallId(0, number + 1));
+        }
+        Lineage lineage = Lineage.restoreLineage(
+                Checkpoint.newBuilder().setFormatVersion(3).setLineage(state).build());
+
+        assertThat(lineage.startSegment(10).getLineage().getSerializedSize())
+                .as("retained bytes")
+                .isLessThan(1 << 20);
+    }
+
     @Test
     void carriesTheEdgesOfTheFirstReleaseThroughLaterSegments() {
         var join = LineageState.Edge.newBuilder()

@@ -4,11 +4,13 @@ import io.callswitch.calls.WireLeg;
 import io.callswitch.protocol.Trunks;
 import io.callswitch.protocol.proto.ProgressReport;
 import io.callswitch.shard.proto.TrunkProgress;
+import io.callswitch.shard.state.ShardState;
 import io.callswitch.shard.state.TrunkProgressTable;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,13 +30,16 @@ final class LegLiveness {
     /** Oldest first. */
     private final SequencedMap<LegKey, LegReport> legReports = new LinkedHashMap<>();
 
+    private List<TrunkProgress> unsavedLegacyRecords;
     private long saveAtMicros = Long.MIN_VALUE;
 
-    LegLiveness(SwitchContext node, TrunkProgressTable saved, long generation, SignalProgress signals) {
+    LegLiveness(SwitchContext node, ShardState state, long generation, SignalProgress signals) {
         this.node = node;
         this.signals = signals;
         this.generation = generation;
-        saved.listRecords().forEach(table::putRecord);
+        state.getTrunkProgress().listRecords().forEach(table::putRecord);
+        unsavedLegacyRecords = state.estimateLegacyProgress();
+        unsavedLegacyRecords.forEach(table::putRecord);
         node.trunks().listProgress().forEach(this::recordProgress);
     }
 
@@ -133,12 +138,15 @@ final class LegLiveness {
     }
 
     boolean needsSave() {
-        return node.actionClock().getMonotonicMicros() >= saveAtMicros && !unsavedByTrunk.isEmpty();
+        return !unsavedLegacyRecords.isEmpty()
+                || (node.actionClock().getMonotonicMicros() >= saveAtMicros && !unsavedByTrunk.isEmpty());
     }
 
     /** Returns the records for the next entry, with which an estimate survives a restart of every node. */
     List<TrunkProgress> takeUnsavedRecords() {
-        List<TrunkProgress> records = List.copyOf(unsavedByTrunk.values());
+        List<TrunkProgress> records = Stream.concat(unsavedLegacyRecords.stream(), unsavedByTrunk.values().stream())
+                .toList();
+        unsavedLegacyRecords = List.of();
         unsavedByTrunk.clear();
         saveAtMicros = node.getMonotonicMicros() + SAVE_INTERVAL_MICROS;
         return records;

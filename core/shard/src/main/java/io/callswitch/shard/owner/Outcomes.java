@@ -148,7 +148,8 @@ final class Outcomes {
         // A hangup cannot take effect twice, and a call must always be able to end.
         // One for an absent leg may have succeeded, so it must not be rejected.
         String legId = request.getCommand().getLegId();
-        if ((request.getCommand().getType() == Command.Type.HANGUP && (legId.isEmpty() || proposed.findLeg(legId) != null))
+        if ((request.getCommand().getType() == Command.Type.HANGUP
+                        && (legId.isEmpty() || proposed.findLeg(legId) != null))
                 || !state.getInheritedOutcomes()
                         .mayLackAncestorIds(call, request.addressesConference(), proposer.getClockMicros())) {
             return false;

@@ -70,8 +70,7 @@ final class Proposer implements CallContext {
         this.epoch = epoch;
         this.proposals = new ProposalQueue(state.getCalls());
         this.signalProgress = new SignalProgress(node);
-        this.liveness = new LegLiveness(
-                node, state.getTrunkProgress(), Generation.ofTerm(epoch).number(), signalProgress);
+        this.liveness = new LegLiveness(node, state, Generation.ofTerm(epoch).number(), signalProgress);
         this.lastCallNumber = state.getCalls().getLastCallNumber();
         this.recovering = state.getGenerations().isRecovering(epoch);
         this.random = new SplittableRandom(node.scheduler().getRandom().nextLong());

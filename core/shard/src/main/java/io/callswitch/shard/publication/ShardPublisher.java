@@ -1,9 +1,9 @@
 package io.callswitch.shard.publication;
 
-import io.callswitch.calls.OversizedSignals;
 import com.google.protobuf.ByteString;
 import io.callswitch.calls.CallContext;
 import io.callswitch.calls.CallEngine;
+import io.callswitch.calls.OversizedSignals;
 import io.callswitch.protocol.PublicationBuilder;
 import io.callswitch.protocol.proto.CallState;
 import io.callswitch.protocol.proto.ShardProgress;

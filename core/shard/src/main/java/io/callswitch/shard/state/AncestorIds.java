@@ -110,7 +110,8 @@ record AncestorIds(ByteString encoded) {
     AncestorIds convertToCallCommands() {
         StoredAncestorIds.Builder stored = Messages.parseMessage(StoredAncestorIds.parser(), encoded).toBuilder();
         stored.getAncestorsBuilderList().forEach(ancestor -> ancestor.setHasCallCommands(true));
-        return new AncestorIds(stored.setCallOverflowMicros(stored.getOverflowMicros()).build().toByteString());
+        return new AncestorIds(
+                stored.setCallOverflowMicros(stored.getOverflowMicros()).build().toByteString());
     }
 
     static long hashCommand(long key, int fingerprint, boolean rejected) {

@@ -2,7 +2,9 @@ package io.callswitch.shard.state;
 
 import com.google.protobuf.ByteString;
 import io.callswitch.calls.WireCall;
+import io.callswitch.calls.WireLeg;
 import io.callswitch.protocol.CallIds;
+import io.callswitch.protocol.Trunks;
 import io.callswitch.protocol.proto.CallState;
 import io.callswitch.protocol.wire.WireReader;
 import io.callswitch.runtime.Messages;
@@ -10,6 +12,7 @@ import io.callswitch.shard.ShardSettings;
 import io.callswitch.shard.proto.Cleanup;
 import io.callswitch.shard.proto.Control;
 import io.callswitch.shard.proto.ShardSnapshot;
+import io.callswitch.shard.proto.TrunkProgress;
 import io.callswitch.shard.recovery.ShardGenerations;
 import io.callswitch.shard.routing.RequestIds;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
@@ -148,6 +151,26 @@ public final class ShardState {
 
     public Collection<Decision> getDecisions() {
         return Collections.unmodifiableCollection(decisions.values());
+    }
+
+    /**
+     * Returns a substitute for the progress that release 0.1.0 did not store, if that release wrote the last entry. The legs were
+     * live at that entry, unless their trunk was unreachable and had not yet timed out.
+     */
+    public List<TrunkProgress> estimateLegacyProgress() {
+        if (clock.hasLoggedLifetimes()) {
+            return List.of();
+        }
+        return calls.getActiveCalls().stream()
+                .flatMap(call -> call.wrapState().getLegs().stream())
+                .map(WireLeg::getTrunk)
+                .filter(trunk -> !trunk.equals(Trunks.MANUAL))
+                .distinct()
+                .map(trunk -> TrunkProgress.newBuilder()
+                        .setTrunk(trunk)
+                        .setConfirmedThroughMicros(getClockMicros())
+                        .build())
+                .toList();
     }
 
     public TrunkProgressTable getTrunkProgress() {
