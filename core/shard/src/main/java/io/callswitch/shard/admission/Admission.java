@@ -114,7 +114,7 @@ public final class Admission {
         if (Math.abs(clockStepMicros) > MIN_CLOCK_STEP_MICROS) {
             monitor.applyClockStep(clockStepMicros);
         }
-        monitor.sampleLoad(intervalMicros);
+        monitor.sampleLoad(intervalMicros, isSwitchNode());
         double delayFactor = isDelayUnrelatedToLoad() ? 0 : monitor.getDelayFactor();
         double eventDelayFactor = isDelayUnrelatedToLoad() ? 0 : monitor.getEventDelayFactor();
         double longestDelayFactor = Math.max(delayFactor, eventDelayFactor);
@@ -152,6 +152,11 @@ public final class Admission {
         boolean learning = learningMicros > 0;
         callLimits.updateLimits((double) intervalMicros / 1e6, learning);
         commandLimits.updateLimits((double) intervalMicros / 1e6, learning);
+    }
+
+    private boolean isSwitchNode() {
+        return cluster.getNodes().stream()
+                .anyMatch(node -> node.getId().equals(environment.nodeId()) && node.getRolesList().contains(Role.SWITCH));
     }
 
     /** The placement policy moves the work off a degraded node. But a surge can also be what degrades it. */

@@ -24,6 +24,11 @@ final class QueueingDelay {
         return meanCount;
     }
 
+    /** Returns whether the next sample has enough latencies for a mean. */
+    boolean hasNewMean() {
+        return histogram.getTotalCount() - previousCount >= MIN_LATENCY_COUNT;
+    }
+
     /** Moves the lowest means by {@code stepMicros}, and discards the latencies that straddle that step of their clock. */
     void applyClockStep(long stepMicros) {
         windowMinMicros = shiftMinimum(windowMinMicros, stepMicros);

@@ -48,6 +48,13 @@ class AdmissionTest {
     }
 
     @Test
+    void admitsUsualCallsWhileConsumersSaturateOneGateway() {
+        cluster.gatewayInputDelayMillis = 300;
+        cluster.runSeconds(20);
+        assertThat(calls.refusedCount).isZero();
+    }
+
+    @Test
     void limitsSurgeWhileEveryGatewayGetsEventsLate() {
         cluster.feedDelayMillis = 2_000;
         calls.rate = 3_000;

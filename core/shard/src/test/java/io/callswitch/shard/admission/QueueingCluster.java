@@ -35,6 +35,9 @@ final class QueueingCluster implements ClusterView {
     /** How much later than usual every node gets events. */
     int feedDelayMillis;
 
+    /** If positive, consumers saturate the core thread of the first node, whose input then waits this long. */
+    int gatewayInputDelayMillis;
+
     Health health = Health.HEALTHY;
     long messageCount;
 
@@ -114,12 +117,14 @@ final class QueueingCluster implements ClusterView {
         for (String nodeId : NODE_IDS) {
             nodes.add(simulation.addMachine(nodeId).start(environment -> {
                 NODE_IDS.forEach(peerId -> environment.network().addPeer(peerId, peerId));
+                boolean first = nodeId.equals(NODE_IDS.getFirst());
                 var monitor = new LoadMonitor(
-                        () -> busyMicros, () -> 0, ShardSettings.createDefault().overload());
+                        () -> first && gatewayInputDelayMillis > 0 ? simulation.getNowMicros() : busyMicros,
+                        () -> first ? gatewayInputDelayMillis * 1000L : 0, ShardSettings.createDefault().overload());
                 if (nodeId.equals(NODE_IDS.getLast())) {
                     monitor.addStage(latencies);
                 }
-                monitor.addEventStage(nodeId.equals(NODE_IDS.getFirst()) ? eventAges : otherEventAges);
+                monitor.addEventStage(first ? eventAges : otherEventAges);
                 return new Admission(environment, this, monitor);
             }));
         }
@@ -190,7 +195,7 @@ final class QueueingCluster implements ClusterView {
         return NODE_IDS.stream()
                 .map(id -> ClusterNode.newBuilder()
                         .setId(id)
-                        .addRoles(Role.GATEWAY)
+                        .addRoles(Role.GATEWAY).addRoles(id.equals(NODE_IDS.getLast()) ? Role.SWITCH : Role.SEQUENCER)
                         .build())
                 .toList();
     }
