@@ -2,4 +2,5 @@
 
 - **Found by:** a review of the journal (a model).
 - **Symptom:** The mechanism is unknown, and a later run held. See [the earlier work](round-interval.md).
-- **Open:** No further fix was tried, and no test shows it.
+- **Evidence:** With 24 switch nodes at the peak and 9 ms rounds for 200 s, the highest lag was 1.7 s, including an acknowledgment interval of 1 s, with no trend.
+- **Conclusion:** It did not repeat, and those rounds are not the default. No test shows it.

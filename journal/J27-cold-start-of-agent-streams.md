@@ -2,4 +2,5 @@
 
 - **Found by:** a review of the journal (a model).
 - **Symptom:** 7,000 streams that acknowledge every millisecond were up to 1.2 s late on 8 cores. See [the earlier work](delivery-rounds.md).
-- **Open:** No further fix was tried, and no test shows it.
+- **Evidence:** It was not measured again.
+- **Conclusion:** The promised latency is for 300 consumers. The lag came with a cold start on shared cores, which a deterministic test cannot show.

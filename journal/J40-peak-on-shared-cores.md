@@ -2,4 +2,5 @@
 
 - **Found by:** a review of the journal (a model).
 - **Symptom:** Two runs had a p99 of over 1 s, beside others of 26 to 83 ms. See [the earlier work](round-stalls.md).
-- **Open:** No further fix was tried, and no test shows it.
+- **Evidence:** Three runs of `shift-change` on 32 cores had a p99 of 107, 74 and 13 ms on release 0.2.0, the first two while the host withheld two to three cores.
+- **Conclusion:** It appeared only on machines without spare CPU, which a deterministic test cannot show. [Admission](J1-latency-at-start-of-surge.md) covers a load above the capacity.

@@ -156,7 +156,8 @@ public final class Admission {
 
     private boolean isSwitchNode() {
         return cluster.getNodes().stream()
-                .anyMatch(node -> node.getId().equals(environment.nodeId()) && node.getRolesList().contains(Role.SWITCH));
+                .anyMatch(node -> node.getId().equals(environment.nodeId())
+                        && node.getRolesList().contains(Role.SWITCH));
     }
 
     /** The placement policy moves the work off a degraded node. But a surge can also be what degrades it. */

@@ -69,10 +69,12 @@ public final class LoadMonitor {
 
     /** Ends an interval of {@code intervalMicros}. A node that neither {@code ownsCalls} nor takes commands is busy only with consumers. */
     void sampleLoad(long intervalMicros, boolean ownsCalls) {
-        boolean servesCalls = ownsCalls || stages.stream().anyMatch(stage -> !stage.equals(eventStage) && stage.hasNewMean());
+        boolean servesCalls =
+                ownsCalls || stages.stream().anyMatch(stage -> !stage.equals(eventStage) && stage.hasNewMean());
         long previousBusyMicros = busyMicros;
         busyMicros = busyTime.getAsLong();
-        saturated = servesCalls && (double) (busyMicros - previousBusyMicros) > SATURATED_FRACTION * (double) intervalMicros;
+        saturated = servesCalls
+                && (double) (busyMicros - previousBusyMicros) > SATURATED_FRACTION * (double) intervalMicros;
         // A client that does not read its replies also has unread input, but leaves the thread idle.
         long inputDelayMicros = inputDelay.getAsLong();
         previousRequestDelayMicros = requestDelayMicros;

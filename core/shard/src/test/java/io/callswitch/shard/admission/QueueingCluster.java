@@ -120,7 +120,8 @@ final class QueueingCluster implements ClusterView {
                 boolean first = nodeId.equals(NODE_IDS.getFirst());
                 var monitor = new LoadMonitor(
                         () -> first && gatewayInputDelayMillis > 0 ? simulation.getNowMicros() : busyMicros,
-                        () -> first ? gatewayInputDelayMillis * 1000L : 0, ShardSettings.createDefault().overload());
+                        () -> first ? gatewayInputDelayMillis * 1000L : 0,
+                        ShardSettings.createDefault().overload());
                 if (nodeId.equals(NODE_IDS.getLast())) {
                     monitor.addStage(latencies);
                 }
@@ -195,7 +196,8 @@ final class QueueingCluster implements ClusterView {
         return NODE_IDS.stream()
                 .map(id -> ClusterNode.newBuilder()
                         .setId(id)
-                        .addRoles(Role.GATEWAY).addRoles(id.equals(NODE_IDS.getLast()) ? Role.SWITCH : Role.SEQUENCER)
+                        .addRoles(Role.GATEWAY)
+                        .addRoles(id.equals(NODE_IDS.getLast()) ? Role.SWITCH : Role.SEQUENCER)
                         .build())
                 .toList();
     }
