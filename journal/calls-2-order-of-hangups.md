@@ -6,3 +6,4 @@
 - **Fix:** a hangup waits for the earlier signals of all legs of its call. If it cannot, the call keeps the latest departure, and a later delayed hangup releases no peer before it (`Departures`). Both checkers and the reference model derive the same time from the events.
 - **Cost:** up to 20 bytes in a call's state, in format 3. If the caller's trunk is unreachable for over 3.5 s, a dialed leg that hangs up meanwhile is still billed until its own hangup.
 - **Test:** `DelayedCallsTest`, `LateSignalTest.releasesLastPartyAtLaterDeparture`.
+- **Second fix:** that bill is now an estimate. Its exact end is still in the unreachable trunk when the event is due (`BillingScenariosTest.estimatesBillOfLegThatUndeliveredHangupMayRelease`).

@@ -5,3 +5,4 @@
 - **Cause:** The tolerance of 700 ms moved the command to before the start of its owner, as if it lay in an outage.
 - **Fix:** A leg of that trunk is checked at the time of the command itself.
 - **Test:** `ShardKnownIssuesTest.runsCommandOnManualLegAtOnceAfterHandoff`
+- **Sibling:** A posted hangup took 3 s for the same reason (`appliesPostedHangupAtOnceAfterHandoff`).

@@ -6,3 +6,4 @@
 - **Fix:** these commands and `stop_gather` wait too.
 - **Cost:** they take up to 3.5 s when a trunk has just become silent.
 - **Test:** `BillingScenariosTest.appliesDelayedHangupBeforeCommandThatClosesStayOrRecording`.
+- **Second fix:** a stay or recording that closes without a party's signals has `estimated: true` (`estimatesStayAndRecordingThatCloseWithoutTrunk`).

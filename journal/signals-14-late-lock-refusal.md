@@ -2,5 +2,6 @@
 
 - **Found by** an independent test (a model).
 - **Cause:** The router resends at 0.5 s, and waits for the refusal of that attempt too.
-- **Open:** no fix was attempted.
-- **Expected failure:** `ShardKnownIssuesTest`.
+- **Fix:** when the first request behind a lock times out, the owner refuses all that wait for it.
+- **Cost:** a later request can be refused after less than 1.1 s, although never before the lock is that old.
+- **Test:** `ShardKnownIssuesTest.refusesRequestAtLockTimeout`.

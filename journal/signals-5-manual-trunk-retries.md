@@ -6,3 +6,4 @@
 - **Fix:** a timer or hangup whose time precedes the owner's uninterrupted service by over 300 ms waits until that service has lasted 3 s. Nothing reports what a client still holds, so a later retry is still overtaken.
 - **Cost:** such timers fire 3 s later.
 - **Test:** `BillingScenariosTest.waitsForRetriedSignalOfManualTrunkAfterOutage`.
+- **Second fix:** a retry that a release has overtaken by over 1 s gets 409 instead of 200 (`ShardKnownIssuesTest.rejectsPostedSignalThatReleaseOvertook`). A closer one is an ordinary race, for which existing clients expect 200.

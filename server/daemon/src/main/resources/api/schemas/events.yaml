@@ -165,6 +165,9 @@ CallDequeuedData:
         reason: {type: string, enum: [dequeued, moved, joined, hangup]}
         wait_ms: {$ref: '#/components/schemas/Count'}
         abandoned: {type: boolean}
+        estimated:
+          type: boolean
+          description: Present and true if an undelivered signal may have ended the wait earlier.
 CallDequeuedEvent:
   allOf:
     - $ref: '#/components/schemas/EventFields'
@@ -237,7 +240,7 @@ LegHangupData:
         hold_ms: {$ref: '#/components/schemas/Count'}
         estimated:
           type: boolean
-          description: True if `ended_at` is only the time at which the leg was last known to be live, or if `hold_ms` is inexact.
+          description: True if `ended_at` is only the time at which the leg was last known to be live, if another party's undelivered hangup may have released it earlier, or if `hold_ms` is inexact.
 LegHangupEvent:
   allOf:
     - $ref: '#/components/schemas/EventFields'
@@ -378,6 +381,9 @@ RecordingStoppedData:
       properties:
         reason: {type: string, enum: [stopped, joined, hangup]}
         duration_ms: {$ref: '#/components/schemas/Count'}
+        estimated:
+          type: boolean
+          description: Present and true if a party was not known to be live until the end of `duration_ms`.
 RecordingStoppedEvent:
   allOf:
     - $ref: '#/components/schemas/EventFields'

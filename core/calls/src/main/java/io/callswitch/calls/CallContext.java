@@ -17,6 +17,19 @@ public interface CallContext {
         return false;
     }
 
+    /**
+     * Returns whether a command at {@code commandMicros} may have run before the arrival of a signal of {@code leg} that is dated
+     * {@code signalMicros}. Otherwise only the trunk's clock suggests that order.
+     */
+    default boolean mayHaveOvertaken(WireLeg leg, long signalMicros, long commandMicros) {
+        return false;
+    }
+
+    /** Returns whether the next signal of {@code leg} is a hangup before {@code timeMicros} that has arrived and waits. */
+    default boolean hasPendingHangup(WireLeg leg, long timeMicros) {
+        return false;
+    }
+
     /** Returns whether events and states may have the fields of format 3. */
     default boolean canWriteFormat3() {
         return false;

@@ -19,7 +19,9 @@ final class CallEditor {
     private final boolean created;
     private final WireWriter patch = new WireWriter(INITIAL_PATCH_BYTES);
     private final List<WireEvent> events = new ArrayList<>(1);
+    private final WireCall initialCall;
     private WireCall call;
+    private long partiesLiveMicros;
     private @Nullable EndTime releaseCause;
     private @Nullable EndTime stayEnd;
     /** Never shrinks, so an agent who leaves receives the rest of the action, including {@code call.ended}. */
@@ -27,6 +29,7 @@ final class CallEditor {
 
     CallEditor(TransitionBuilder transition, WireCall call) {
         this.transition = transition;
+        this.initialCall = call;
         this.call = call;
         this.created = call.getSequence() == 0 && call.isActive();
         this.agentIds = call.getAgentIds();
@@ -46,6 +49,29 @@ final class CallEditor {
 
     boolean mayLackSignals(WireLeg leg, long timeMicros) {
         return transition.mayLackSignals(leg, timeMicros);
+    }
+
+    boolean hasPendingHangup(WireLeg leg, long timeMicros) {
+        return transition.hasPendingHangup(leg, timeMicros);
+    }
+
+    void requireSignals(WireLeg leg, long timeMicros) {
+        transition.requireSignals(leg, timeMicros);
+    }
+
+    /** Returns whether a figure through {@code timeMicros} is an estimate, because a party may have answered or hung up before it. */
+    boolean isEstimatedThrough(long timeMicros) {
+        if (partiesLiveMicros == 0) {
+            partiesLiveMicros = transition.getPartiesLiveMicros(initialCall);
+        }
+        return canWriteFormat3()
+                && partiesLiveMicros < Math.min(timeMicros, getNowMicros()) - EndTime.MAX_UNCONFIRMED_MICROS;
+    }
+
+    /** Returns whether the end of a recording or wait at {@code endMicros}, or now if that is 0, is an estimate. */
+    boolean isEndEstimated(long endMicros) {
+        return (canWriteFormat3() && getReleaseCause().estimated())
+                || isEstimatedThrough(endMicros == 0 ? getNowMicros() : endMicros);
     }
 
     /** Returns the time of what causes the following releases: by default now, and never after the call's expiry. */
@@ -111,6 +137,12 @@ final class CallEditor {
     /** Consumes the number of a signal that has no event. {@code correction} may change only fields that no read shows. */
     void skipSignal(WireLeg leg, long signalSequence, Consumer<LegPatch> correction) {
         call = CallReducer.skipSignal(call, leg, signalSequence, correction, patch);
+    }
+
+    /** Makes the bill of {@code legId} an estimate. No read shows that, so no event describes it. */
+    void markHoldsIncomplete(String legId) {
+        WireLeg leg = Calls.requireLeg(call, legId);
+        skipSignal(leg, leg.getLastSignalSequence(), LegPatch::markHoldsIncomplete);
     }
 
     /** {@code stay} may differ from the call's only in fields that no read shows, because no event describes the change. */

@@ -7,6 +7,7 @@ import io.callswitch.protocol.proto.Event;
 import io.callswitch.protocol.proto.Leg;
 import io.callswitch.protocol.proto.NewLeg;
 import io.callswitch.protocol.proto.QueueStay;
+import io.callswitch.protocol.proto.ReleasedLeg;
 import io.callswitch.protocol.wire.WireEditor;
 import io.callswitch.protocol.wire.WireMessage;
 import io.callswitch.protocol.wire.WireWriter;
@@ -98,6 +99,16 @@ final class CallPatch {
 
     void removeLeg(WireLeg leg) {
         editor.removeElement(CallState.LEGS_FIELD_NUMBER, leg);
+    }
+
+    void addReleasedLeg(ReleasedLeg leg) {
+        WireMessage source = WireMessage.wrapContent(
+                CallState.newBuilder().addReleasedLegs(leg).build().toByteString(), WireCall.LAST_FIELD);
+        editor.appendElement(CallState.RELEASED_LEGS_FIELD_NUMBER, source, CallState.RELEASED_LEGS_FIELD_NUMBER);
+    }
+
+    void removeReleasedLeg(WireMessage leg) {
+        editor.removeElement(CallState.RELEASED_LEGS_FIELD_NUMBER, leg);
     }
 
     void addEndedInheritedLeg(WireLeg leg) {

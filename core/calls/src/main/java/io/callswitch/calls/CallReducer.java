@@ -124,6 +124,7 @@ public final class CallReducer {
             case LEG_HANGUP -> {
                 WireLeg leg = getLeg(call, event);
                 changes.recordDeparture(leg, event.getDepartureMicros());
+                ReleasedLegs.recordRelease(call, leg, event.getReleaseMicros(), changes);
                 changes.removeLeg(leg);
                 if (!Calls.hasCreatedLeg(call, event.getLegId())) {
                     changes.addEndedInheritedLeg(leg);

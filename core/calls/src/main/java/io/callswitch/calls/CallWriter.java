@@ -44,6 +44,7 @@ final class CallWriter {
             }
             output.endContent(start);
         }
+        output.copyField(call, CallState.RELEASED_LEGS_FIELD_NUMBER);
         return writer.toCall(call.getNumber());
     }
 

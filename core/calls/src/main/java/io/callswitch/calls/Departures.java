@@ -23,7 +23,10 @@ final class Departures {
         long earliestMicros =
                 Math.max(call.getConnectedThroughMicros(), unanswered ? call.getRingingThroughMicros() : 0);
         EndTime cause = editor.getReleaseCause();
-        return new EndTime(
-                Math.max(cause.micros(), Math.min(earliestMicros, editor.getNowMicros())), cause.estimated());
+        long aloneMicros = Math.max(cause.micros(), Math.min(earliestMicros, editor.getNowMicros()));
+        // The state does not show whether a target that failed after aloneMicros already rang then.
+        boolean mayHaveWaited = call.getRingingThroughMicros() > aloneMicros + SignalTime.MAX_CLOCK_SKEW_MICROS
+                && call.listParties().stream().anyMatch(leg -> Releases.canWaitForTarget(call, leg));
+        return new EndTime(aloneMicros, cause.estimated() || mayHaveWaited);
     }
 }

@@ -1,5 +1,6 @@
 package io.callswitch.calls;
 
+import io.callswitch.protocol.Trunks;
 import java.util.List;
 
 /**
@@ -22,6 +23,25 @@ public record EndTime(long micros, boolean estimated) {
     public static boolean isRingDeadlineConfirmed(WireLeg leg, CallContext context) {
         var deadline = new EndTime(leg.getRingDeadlineMicros(), false);
         return deadline.isConfirmed(leg, context) && !context.mayLackSignals(leg, deadline.micros());
+    }
+
+    /** Returns the parties whose undelivered hangup could release a leg of {@code call} before its overdue ring deadline. */
+    public static List<WireLeg> listUnconfirmedPeers(WireCall call, CallContext context) {
+        long deadlineMicros = call.getLegs().stream()
+                .filter(leg -> CallEngine.isDue(leg.getRingDeadlineMicros(), context.getNowMicros())
+                        && Releases.isReleasable(call, leg))
+                .mapToLong(WireLeg::getRingDeadlineMicros)
+                .max()
+                .orElse(0);
+        return deadlineMicros == 0
+                ? List.of()
+                : Calls.filterLegs(
+                        call.listParties(), leg -> context.mayLackSignals(leg, subtractTolerance(leg, deadlineMicros)));
+    }
+
+    /** For the manual trunk, an earlier time could fall before a handoff and count as part of an outage. */
+    static long subtractTolerance(WireLeg leg, long timeMicros) {
+        return leg.hasTrunk(Trunks.MANUAL) ? timeMicros : timeMicros - MAX_UNCONFIRMED_MICROS;
     }
 
     static EndTime estimateEnd(WireLeg leg, CallContext context) {

@@ -36,7 +36,8 @@ interface EventPayload {
     }
 
     /** The bill's leg omits its id, which the event has, and what only a live leg needs. */
-    static EventPayload ofBill(WireLeg leg, Hangups.Ending ending, boolean recordsDeparture) {
+    static EventPayload ofBill(
+            WireLeg leg, Hangups.Ending ending, boolean estimated, boolean recordsDeparture, boolean recordsRelease) {
         return output -> {
             int billStart = output.beginMessage(Event.BILL_FIELD_NUMBER);
             int legStart = output.beginMessage(Bill.LEG_FIELD_NUMBER);
@@ -51,11 +52,9 @@ interface EventPayload {
             output.writeFixed64(Bill.ENDED_AT_MICROS_FIELD_NUMBER, ending.time().micros());
             output.writeVarint(Bill.CAUSE_FIELD_NUMBER, ending.cause());
             output.writeVarint(Bill.HUNG_UP_BY_FIELD_NUMBER, ending.initiator().getNumber());
-            output.writeBoolean(
-                    Bill.ESTIMATED_FIELD_NUMBER,
-                    ending.time().estimated()
-                            || Holds.isSumEstimated(leg, ending.time().micros()));
+            output.writeBoolean(Bill.ESTIMATED_FIELD_NUMBER, estimated);
             output.writeBoolean(Bill.RECORDS_DEPARTURE_FIELD_NUMBER, recordsDeparture);
+            output.writeBoolean(Bill.RECORDS_RELEASE_FIELD_NUMBER, recordsRelease);
             output.endContent(billStart);
         };
     }

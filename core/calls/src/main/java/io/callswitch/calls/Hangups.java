@@ -44,17 +44,34 @@ final class Hangups {
             Digits.finishGather(editor, leg, Reason.HANGUP);
         }
         Playbacks.finishPlaybacks(editor, leg.getLegId(), Reason.HANGUP);
-        QueueStays.recordHangup(editor, leg, ending.time());
+        boolean released = ending.initiator() != Initiator.PHONE;
+        boolean estimated = ending.time().estimated()
+                || Holds.isSumEstimated(leg, ending.time().micros())
+                || (Releases.isReleasable(editor.getCall(), leg)
+                        && editor.isEstimatedThrough(ending.time().micros()));
+        QueueStays.recordHangup(editor, leg, new EndTime(ending.time().micros(), released && estimated));
         return createLegEvent(EventType.LEG_HANGUP, leg.getLegId())
-                .setPayload(EventPayload.ofBill(leg, ending, Departures.isRecorded(editor, leg, ending.time(), reason)))
+                .setPayload(EventPayload.ofBill(
+                        leg,
+                        ending,
+                        estimated,
+                        Departures.isRecorded(editor, leg, ending.time(), reason),
+                        /* recordsRelease= */ released && editor.canWriteFormat3()))
                 .setReason(reason);
     }
 
     /** Releases the legs that have nobody left to talk to, and ends a call with no leg. */
     static void completeHangup(CallEditor editor, List<WireLeg> departedLegs, Reason reason) {
+        long departureMicros = editor.getReleaseCause().micros();
         editor.setReleaseCause(Departures.resolvePeerCause(editor, departedLegs));
         for (WireLeg leg : Releases.selectLegs(editor.getCall(), departedLegs)) {
-            releaseLeg(editor, leg, HangupCause.NORMAL_CLEARING, Reason.PEER_HANGUP);
+            long releaseMicros = editor.getReleaseCause().micros();
+            if (departureMicros < releaseMicros && editor.hasPendingHangup(leg, releaseMicros)) {
+                // That hangup ends the leg. If it follows departureMicros, it waits for this action.
+                editor.requireSignals(leg, departureMicros);
+            } else {
+                releaseLeg(editor, leg, HangupCause.NORMAL_CLEARING, Reason.PEER_HANGUP);
+            }
         }
         if (editor.getCall().getLegs().isEmpty()) {
             editor.emitEvent(prepareCallEnd(editor, reason));
@@ -91,6 +108,7 @@ final class Hangups {
         WireCall call = editor.getCall();
         if (call.hasRecording()) {
             editor.emitEvent(Recordings.createStoppedEvent(
+                    editor,
                     call.getRecording().toBuilder()
                             .setEndedAtMicros(editor.getReleaseCause().micros())
                             .build(),

@@ -56,7 +56,7 @@ final class Joins {
         // A source emits nothing after the join, so the target closes the recording, queue stay and playbacks that it
         // does not continue.
         if (other.hasRecording() && !other.getRecording().equals(target.getRecording())) {
-            editor.emitEvent(Recordings.createStoppedEvent(other.getRecording(), Reason.JOINED));
+            editor.emitEvent(Recordings.createStoppedEvent(editor, other.getRecording(), Reason.JOINED));
             if (other.getRecording().getPaused() && !target.getRecording().getPaused()) {
                 editor.emitEvent(Recordings.createPauseEvent(target.getRecording(), /* paused= */ true)
                         .setReason(Reason.JOINED));
@@ -64,7 +64,7 @@ final class Joins {
         }
         WireCall displaced = QueueStays.prefersOther(addressed, other) ? addressed : other;
         if (displaced.hasQueueStay()) {
-            editor.emitEvent(RoutingCommands.createDequeuedEvent(displaced.getQueueStay(), Reason.JOINED));
+            editor.emitEvent(RoutingCommands.createDequeuedEvent(editor, displaced.getQueueStay(), Reason.JOINED));
         }
     }
 
@@ -85,7 +85,7 @@ final class Joins {
             }
         }
         for (WireCall source : List.of(addressed, other)) {
-            List<WireLeg> legs = source.isPartyConference() ? source.getLegs() : source.listParties();
+            List<WireLeg> legs = source.listParties();
             if (!dropLegIds.isEmpty() && legs.stream().allMatch(leg -> dropLegIds.contains(leg.getLegId()))) {
                 throw Calls.createInvalidState(
                         "Call " + source.getCallId() + " has no party besides those in drop_leg_ids.");

@@ -1,5 +1,6 @@
 package io.callswitch.calls;
 
+import io.callswitch.protocol.proto.Leg;
 import io.callswitch.protocol.proto.QueueStay;
 import io.callswitch.protocol.proto.Signal;
 
@@ -16,12 +17,26 @@ final class LateSignals {
         if (!leg.isAnswered() || timeMicros >= nowMicros - SignalTime.MAX_CLOCK_SKEW_MICROS) {
             return false;
         }
-        long changeMicros = switch (signal.getType()) {
+        long changeMicros = getLastChangeMicros(leg, signal);
+        return timeMicros < changeMicros && changeMicros <= nowMicros;
+    }
+
+    /**
+     * Returns whether a signal for which {@link #isOvertaken} holds applies all the same: it fits the state of {@code leg}, and the
+     * owner knows of no delay, so {@code timeMicros} may come from a slow clock.
+     */
+    static boolean mayBePrompt(WireLeg leg, Signal signal, long timeMicros, CallContext context) {
+        Signal.Type applicableType = leg.getState() == Leg.State.HELD ? Signal.Type.UNHOLD : Signal.Type.HOLD;
+        return signal.getType() == applicableType
+                && !context.mayHaveOvertaken(leg, timeMicros, getLastChangeMicros(leg, signal));
+    }
+
+    private static long getLastChangeMicros(WireLeg leg, Signal signal) {
+        return switch (signal.getType()) {
             case ANSWER -> leg.getAnsweredAtMicros();
             case HOLD, UNHOLD -> Math.max(leg.getAnsweredAtMicros(), Holds.getLastChangeMicros(leg));
             default -> 0;
         };
-        return timeMicros < changeMicros && changeMicros <= nowMicros;
     }
 
     /** Consumes the number of a signal for which {@link #isOvertaken} holds. */

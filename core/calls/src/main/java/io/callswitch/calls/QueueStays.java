@@ -59,7 +59,7 @@ final class QueueStays {
         if (isAnsweredAfterHangup(editor)) {
             stay.clearAnsweredAtMicros().clearSignaledAnswerMicros();
         }
-        editor.emitEvent(RoutingCommands.createDequeuedEvent(stay.build(), Reason.HANGUP));
+        editor.emitEvent(RoutingCommands.createDequeuedEvent(editor, stay.build(), Reason.HANGUP));
     }
 
     /** An estimate errs short, so it does not show that the leg was gone at the answer. */

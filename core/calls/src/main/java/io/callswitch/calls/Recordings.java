@@ -35,7 +35,7 @@ final class Recordings {
     }
 
     static void stopRecording(CallEditor editor, Command command) {
-        editor.emitResult(command, createStoppedEvent(requireRecording(editor.getCall()), Reason.STOPPED));
+        editor.emitResult(command, createStoppedEvent(editor, requireRecording(editor.getCall()), Reason.STOPPED));
     }
 
     static EventDraft createStartedEvent(CallEditor editor, boolean paused) {
@@ -47,9 +47,11 @@ final class Recordings {
         return createEvent(EventType.RECORDING_STARTED).setPayload(EventPayload.ofRecording(recording));
     }
 
-    static EventDraft createStoppedEvent(Recording recording, Reason reason) {
+    static EventDraft createStoppedEvent(CallEditor editor, Recording recording, Reason reason) {
         return createEvent(EventType.RECORDING_STOPPED)
-                .setPayload(EventPayload.ofRecording(recording))
+                .setPayload(EventPayload.ofRecording(recording.toBuilder()
+                        .setEstimated(editor.isEndEstimated(recording.getEndedAtMicros()))
+                        .build()))
                 .setReason(reason);
     }
 

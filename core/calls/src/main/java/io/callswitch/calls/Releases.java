@@ -20,6 +20,12 @@ final class Releases {
         return Calls.filterLegs(call.getLegs(), leg -> !leg.isKeptAlone());
     }
 
+    /** Returns whether the departure of other parties of {@code call} can release {@code leg}. */
+    static boolean isReleasable(WireCall call, WireLeg leg) {
+        return !leg.isKeptAlone()
+                && (LegacyCalls.isDialed(call, leg) || !leg.isParty() || call.getReleasePolicy() != ReleasePolicy.KEEP);
+    }
+
     /** Returns whether the legs that a blind transfer leaves behind in {@code call} stay. */
     static boolean canContinueAfterTransfer(WireCall call, boolean partyMoved, boolean targetMoved) {
         List<WireLeg> parties = call.listParties();
@@ -46,11 +52,12 @@ final class Releases {
                 && (parties.stream().allMatch(WireLeg::hasAgent)
                         || parties.stream().allMatch(WireLeg::isUnansweredTarget));
         // Dialed parties continue if two of them talk, or if a customer waits for one that rings.
-        return (!onlyTargets
-                        && parties.stream()
-                                .anyMatch(leg ->
-                                        !LegacyCalls.isDialed(call, leg) || (leg.isAnswered() && !leg.hasAgent())))
+        return (!onlyTargets && parties.stream().anyMatch(leg -> canWaitForTarget(call, leg)))
                 || parties.stream().filter(WireLeg::isAnswered).count() >= 2;
+    }
+
+    static boolean canWaitForTarget(WireCall call, WireLeg party) {
+        return !LegacyCalls.isDialed(call, party) || (party.isAnswered() && !party.hasAgent());
     }
 
     private static boolean staysAlone(WireCall call, WireLeg party) {

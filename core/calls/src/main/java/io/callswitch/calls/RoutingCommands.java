@@ -45,13 +45,13 @@ final class RoutingCommands {
             throw Calls.createInvalidState("Call " + call.getCallId() + " is in queue " + call.getQueue() + ", not "
                     + command.getQueue() + ".");
         }
-        editor.emitResult(command, createDequeuedEvent(call.getQueueStay(), Reason.DEQUEUED));
+        editor.emitResult(command, createDequeuedEvent(editor, call.getQueueStay(), Reason.DEQUEUED));
     }
 
     /** Closes the current stay, and returns the event that starts one of {@code legId} in {@code queue}. */
     static EventDraft prepareEnqueue(CallEditor editor, String queue, String legId) {
         if (editor.getCall().hasQueueStay()) {
-            editor.emitEvent(createDequeuedEvent(editor.getCall().getQueueStay(), Reason.MOVED));
+            editor.emitEvent(createDequeuedEvent(editor, editor.getCall().getQueueStay(), Reason.MOVED));
         }
         var stay = QueueStay.newBuilder()
                 .setStayId(editor.formatNextEventId('q'))
@@ -65,10 +65,15 @@ final class RoutingCommands {
                 .setNeedsContext(!queue.equals(editor.getCall().getQueue()));
     }
 
-    static EventDraft createDequeuedEvent(QueueStay stay, Reason reason) {
+    static EventDraft createDequeuedEvent(CallEditor editor, QueueStay stay, Reason reason) {
+        long answeredAtMicros = QueueStays.getAnsweredAtMicros(stay);
+        boolean estimated = answeredAtMicros == 0
+                ? editor.isEndEstimated(stay.getEndedAtMicros())
+                : editor.isEstimatedThrough(answeredAtMicros);
         return createEvent(EventType.CALL_DEQUEUED)
                 .setPayload(EventPayload.ofQueueStay(stay.toBuilder()
-                        .setAnsweredAtMicros(QueueStays.getAnsweredAtMicros(stay))
+                        .setAnsweredAtMicros(answeredAtMicros)
+                        .setEstimated(estimated)
                         .clearSignaledAnswerMicros()
                         .build()))
                 .setQueue(stay.getQueue())

@@ -11,6 +11,13 @@ public sealed interface SignalResult {
     /** The number is consumed or the leg has hung up. Confirm the signal once the given state is committed. */
     record Duplicate() implements SignalResult {}
 
+    /**
+     * The leg was released before this signal arrived, so it is not saved.
+     *
+     * @param precedesRelease whether its time precedes the release by more than a race or the skew of a clock explains
+     */
+    record Discarded(boolean precedesRelease) implements SignalResult {}
+
     /** An earlier signal is missing. Do not confirm this one. */
     record Early(long expectedSequence) implements SignalResult {}
 

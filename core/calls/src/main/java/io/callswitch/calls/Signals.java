@@ -26,6 +26,7 @@ final class Signals {
                     : new SignalResult.Early(expectedSequence);
         }
         var transition = new TransitionBuilder(context);
+        transition.setSignalingLegId(signal.getLegId());
         CallEditor editor = transition.editCall(call);
         long occurredAtMicros = resolveOccurredAt(leg, signal, context.getNowMicros());
         long timeMicros = CallEngine.resolveSignalMicros(leg, signal, context);
@@ -45,7 +46,8 @@ final class Signals {
                 return new SignalResult.Applied(transition.build());
             }
         }
-        if (LateSignals.isOvertaken(leg, signal, timeMicros, context.getNowMicros())) {
+        boolean precedesCommand = LateSignals.isOvertaken(leg, signal, timeMicros, context.getNowMicros());
+        if (precedesCommand && !LateSignals.mayBePrompt(leg, signal, timeMicros, context)) {
             LateSignals.applySignal(editor, leg, signal, timeMicros);
             return new SignalResult.Skipped(transition.build());
         }
@@ -58,6 +60,8 @@ final class Signals {
                 event.setLegId(signal.getLegId()).setSignal(expectedSequence, occurredAtMicros, signal.getUserData()));
         if (signal.getType() == Signal.Type.HANGUP) {
             Hangups.completeHangup(editor, List.of(leg), Reason.HANGUP);
+        } else if (precedesCommand && context.canWriteFormat3()) {
+            editor.markHoldsIncomplete(signal.getLegId());
         } else if (signal.getType() == Signal.Type.ANSWER && context.canWriteFormat3()) {
             LateSignals.shortenWait(editor, signal.getLegId(), timeMicros);
         } else if (signal.getType() == Signal.Type.DTMF && Digits.isCounted(leg, inputTime)) {
@@ -79,7 +83,7 @@ final class Signals {
             TransitionBuilder transition, WireCall call, String legId, long timeMicros) {
         for (WireLeg other : call.getLegs()) {
             if (!other.hasId(legId)) {
-                transition.requireSignals(other, timeMicros - EndTime.MAX_UNCONFIRMED_MICROS);
+                transition.requireSignals(other, EndTime.subtractTolerance(other, timeMicros));
             }
         }
     }
@@ -108,7 +112,7 @@ final class Signals {
         boolean hungUp = Calls.hasCreatedLeg(call, legId)
                 || call.getEndedInheritedLegIds().contains(legId);
         boolean probe = signal.getSignalSequence() == 0;
-        return hungUp && !probe ? new SignalResult.Duplicate() : new SignalResult.UnknownLeg();
+        return hungUp && !probe ? ReleasedLegs.classifySignal(call, signal) : new SignalResult.UnknownLeg();
     }
 
     /** Returns the event that {@code signal} maps to, or null if it does not apply to the leg's state. */

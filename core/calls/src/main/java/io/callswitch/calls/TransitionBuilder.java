@@ -17,6 +17,7 @@ final class TransitionBuilder {
     private final List<WireLeg> unconfirmedLegs = new ArrayList<>(0);
     private @Nullable WireWriter eventBlock;
     private int eventCount;
+    private String signalingLegId = "";
     private CommandResult.@Nullable Builder result;
 
     TransitionBuilder(CallContext context) {
@@ -33,6 +34,27 @@ final class TransitionBuilder {
 
     boolean mayLackSignals(WireLeg leg, long timeMicros) {
         return context.mayLackSignals(leg, timeMicros);
+    }
+
+    boolean hasPendingHangup(WireLeg leg, long timeMicros) {
+        return !leg.hasId(signalingLegId) && context.hasPendingHangup(leg, timeMicros);
+    }
+
+    /** Names the leg whose next signal the action applies, and which therefore lacks no earlier one. */
+    void setSignalingLegId(String legId) {
+        signalingLegId = legId;
+    }
+
+    /** Returns the time before which no party of {@code call} has an undelivered answer or hangup. */
+    long getPartiesLiveMicros(WireCall call) {
+        long liveMicros = Long.MAX_VALUE;
+        for (WireLeg leg : call.getLegs()) {
+            if (leg.isParty() && !leg.hasId(signalingLegId)) {
+                liveMicros =
+                        Math.min(liveMicros, EndTime.estimateEnd(leg, context).micros());
+            }
+        }
+        return liveMicros;
     }
 
     CommandResult.Builder getResult() {

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /** An encoded {@link CallState}. */
 public final class WireCall extends WireMessage {
-    public static final int LAST_FIELD = CallState.RINGING_THROUGH_MICROS_FIELD_NUMBER;
+    public static final int LAST_FIELD = CallState.RELEASED_LEGS_FIELD_NUMBER;
 
     /** The result of {@link #getNextDeadlineMicros} for a call with no timer. */
     public static final long NO_DEADLINE = Long.MAX_VALUE;

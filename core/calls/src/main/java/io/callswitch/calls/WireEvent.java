@@ -121,6 +121,17 @@ public final class WireEvent extends WireMessage {
         return bill.hasField(Bill.RECORDS_DEPARTURE_FIELD_NUMBER) ? bill.getLong(Bill.ENDED_AT_MICROS_FIELD_NUMBER) : 0;
     }
 
+    /** Returns the {@code released_at_micros} of the billed leg if the call's state keeps it, or else 0. */
+    long getReleaseMicros() {
+        WireMessage bill = getMessage(Event.BILL_FIELD_NUMBER, Bill.RECORDS_RELEASE_FIELD_NUMBER);
+        if (!bill.hasField(Bill.RECORDS_RELEASE_FIELD_NUMBER)) {
+            return 0;
+        }
+        return bill.hasField(Bill.ESTIMATED_FIELD_NUMBER)
+                ? getTimeMicros()
+                : bill.getLong(Bill.ENDED_AT_MICROS_FIELD_NUMBER);
+    }
+
     long getHangupCause() {
         return getMessage(Event.BILL_FIELD_NUMBER, Bill.CAUSE_FIELD_NUMBER).getLong(Bill.CAUSE_FIELD_NUMBER);
     }

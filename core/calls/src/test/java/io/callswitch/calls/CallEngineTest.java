@@ -207,7 +207,8 @@ class CallEngineTest {
         assertThat(sendSignal(call + "-01", 1, "'answer'")).isInstanceOf(SignalResult.UnknownLeg.class);
         node.sendCommand(
                 joinCall(call, "'bridge'", node.createCall("{'type':'originate','to':'1'}")), "{'type':'hangup'}");
-        assertThat(sendSignal(callerLeg, 2, "'hangup'")).isInstanceOf(SignalResult.Duplicate.class);
+        assertThat(sendSignal(callerLeg, 1, "'unhold'")).isInstanceOf(SignalResult.Duplicate.class);
+        assertThat(sendSignal(callerLeg, 2, "'hangup'")).isEqualTo(new SignalResult.Discarded(false));
     }
 
     @Test

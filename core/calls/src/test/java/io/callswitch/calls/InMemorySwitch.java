@@ -40,6 +40,7 @@ final class InMemorySwitch implements CallContext {
     final Map<String, Directive> directives = new HashMap<>();
     final LiveCalls liveCalls = new LiveCalls();
     boolean expectsLateSignals;
+    boolean hadOutage = true;
     boolean hasUnconfirmedTrunk;
 
     private final Map<String, CallState> followerCalls = new HashMap<>();
@@ -60,6 +61,11 @@ final class InMemorySwitch implements CallContext {
     @Override
     public boolean mayLackSignals(WireLeg leg, long timeMicros) {
         return hasUnconfirmedTrunk;
+    }
+
+    @Override
+    public boolean mayHaveOvertaken(WireLeg leg, long signalMicros, long commandMicros) {
+        return hadOutage;
     }
 
     @Override

@@ -3,7 +3,6 @@ package io.callswitch.calls;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.callswitch.testing.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -19,34 +18,19 @@ class LateSignalTest extends CallFixture {
     }
 
     @Test
-    @ExpectedFailure(bug = "calls-2", message = "talk_ms")
-    void endsDialedLegAtUndeliveredHangupOfCaller() {
-        String caller = createCaller();
-        String agent = answerLeg(dialAgent(caller, "a"));
-        node.advanceTime(20_000);
-        sendSignal(agent, "'hangup'");
-        sendSignalAt(caller, "'hangup'", -12_000);
+    void estimatesBillOfCustomerWhoMayHaveWaitedForTarget() {
+        String agent = answerLeg(createAgent("a"));
+        answerLeg(dialLeg(agent, "'to':'+15550177'"));
+        dialLeg(agent, "'to':'1','agent_id':'b','ring_timeout_ms':6000");
+        node.advanceTime(9_000);
+        sendSignalAt(agent, "'hangup'", -8_000);
 
-        assertThat(getMillis(agent, "talk_ms")).as("talk_ms").isEqualTo(8_000);
+        assertThat(node.findValues("leg.hangup", "/data/estimated")).containsExactly("false", "false", "true");
     }
 
     @Test
-    @ExpectedFailure(bug = "core-4", message = "recorded duration")
-    void endsRecordingAtUndeliveredHangup() {
-        String caller = createCaller();
-        sendCommand(caller, "'start_recording'");
-        node.advanceTime(20_000);
-        sendCommand(caller, "'stop_recording'");
-        sendSignalAt(caller, "'hangup'", -12_000);
-
-        assertThat(node.findValues("recording.stopped", "/data/duration_ms"))
-                .as("recorded duration")
-                .containsExactly("8000");
-    }
-
-    @Test
-    @ExpectedFailure(bug = "changes-1", message = "hold_ms")
     void billsPromptHoldOfTrunkWithSlowClock() {
+        node.hadOutage = false;
         String caller = createLeg("'incoming','from':'+15550100','to':'800'");
         node.advanceTime(4_000);
         sendLegCommand(caller, "'answer'");
@@ -57,6 +41,20 @@ class LateSignalTest extends CallFixture {
         sendSignal(caller, "'hangup'");
 
         assertThat(getMillis(caller, "hold_ms")).as("hold_ms").isBetween(9_000L, 15_000L);
+    }
+
+    @Test
+    void appliesPromptUnholdOfTrunkWithSlowClock() {
+        node.hadOutage = false;
+        String caller = createCaller();
+        node.advanceTime(4_000);
+        sendLegCommand(caller, "'hold'");
+        node.advanceTime(2_000);
+        sendSignalAt(caller, "'unhold'", -3_000);
+        assertThat(isHeld(caller)).isFalse();
+        sendSignal(caller, "'hangup'");
+
+        assertThat(node.findValues("leg.hangup", "/data/estimated")).containsExactly("true");
     }
 
     @Test

@@ -76,7 +76,7 @@ final class ReferenceCall {
 
     /** Returns the legs of which an attended transfer must keep one. */
     List<ReferenceLeg> listTransferableLegs() {
-        return legs.stream().filter(leg -> partyConference || leg.isAudible()).toList();
+        return legs.stream().filter(ReferenceLeg::isAudible).toList();
     }
 
     List<ReferenceLeg> listReleasableLegs() {

@@ -25,6 +25,29 @@ class ReleasesTest extends CallFixture {
     }
 
     @Test
+    void keepsQueuedCallerAfterFailureOfTransferTarget() {
+        String target = sendLegCommand(caller, "'blind_transfer','to':'200','queue':'sales'")
+                .get("leg_id")
+                .asString();
+        sendSignal(target, "'hangup','cause':17");
+
+        assertThat(listLiveLegs()).containsExactly(caller);
+        assertThat(readCall(caller).at("/queue_stay/queue").asString()).isEqualTo("sales");
+    }
+
+    @Test
+    void rejectsTransferOfConferenceThatKeepsOnlyMonitor() {
+        String agent = answerLeg(createAgent("a1"));
+        joinCalls(caller, "'conference'", agent);
+        addSupervisor(agent, "monitor");
+        sendSignal(caller, "'hangup'");
+        String consulting = answerLeg(createAgent("a1"));
+        dialAgent(consulting, "a2");
+
+        assertThatThrownBy(() -> transferCall(agent, consulting)).hasMessageContaining("drop_leg_ids");
+    }
+
+    @Test
     void keepsCallerAfterFailedOrEndedDial() {
         sendSignal(dialAgent(caller, "a1"), "'hangup','cause':17");
         sendSignal(answerLeg(dialAgent(caller, "a2")), "'hangup'");

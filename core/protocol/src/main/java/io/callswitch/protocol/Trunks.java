@@ -13,6 +13,9 @@ public final class Trunks {
     /** The encoded size of a signal without its ids, number and time. It equals the limit of an HTTP request. */
     public static final int MAX_SIGNAL_CONTENT_BYTES = 64 * 1024;
 
+    /** The limit on the {@code delayed_leg_hashes} of a progress report. */
+    public static final int MAX_DELAYED_LEG_COUNT = 8192;
+
     private Trunks() {}
 
     public static String toPeerId(String trunkName) {

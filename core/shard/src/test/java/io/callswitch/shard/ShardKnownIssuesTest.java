@@ -42,6 +42,54 @@ class ShardKnownIssuesTest {
     }
 
     @Test
+    void rejectsPostedSignalThatReleaseOvertook() {
+        TestCluster.NODE_IDS.forEach(id -> cluster.getNode(id).formats.raiseActiveFormat(3));
+        Signal.Builder digit = TestCluster.createSignal(call, 1, Signal.Type.DTMF).toBuilder()
+                .setDigit("1")
+                .setOccurredAtMicros(cluster.getMachine(GATEWAY).getWallMicros());
+        cluster.sendSignal(digit.build()).awaitValue();
+        cluster.runFor(5 * SECOND);
+        long releaseMicros = cluster.getMachine(GATEWAY).getWallMicros();
+        runCommand(cluster.createCommand(Command.Type.HANGUP));
+        cluster.moveOwner(0);
+
+        assertThat(cluster.sendSignal(digit.build()).awaitError()).as("repeat").isNull();
+        assertThat(cluster.sendSignal(digit.setSignalSequence(2).build()).awaitError())
+                .isEqualTo(ErrorCode.INVALID_STATE);
+        assertThat(cluster.sendSignal(digit.setOccurredAtMicros(releaseMicros).build())
+                        .awaitError())
+                .as("race with the release")
+                .isNull();
+    }
+
+    @Test
+    void appliesPostedHangupAtOnceAfterHandoff() {
+        runCommand(cluster.createCommand(Command.Type.DIAL).setTo("200"));
+        cluster.runFor(5 * SECOND);
+        long startMicros = cluster.simulation.getNowMicros();
+        cluster.moveOwner(0);
+        cluster.runFor(SECOND / 10);
+        cluster.sendSignal(TestCluster.createSignal(call, 1, Signal.Type.HANGUP).toBuilder()
+                        .setOccurredAtMicros(cluster.getMachine(GATEWAY).getWallMicros())
+                        .build())
+                .awaitValue();
+        assertThat(cluster.simulation.getNowMicros() - startMicros).isLessThan(SECOND);
+    }
+
+    @Test
+    void appliesPostedHoldWithSlowClockAfterCommand() {
+        cluster.runFor(5 * SECOND);
+        runCommand(cluster.createCommand(Command.Type.ANSWER).setLegId(call.getLegId()));
+        cluster.runFor(2 * SECOND);
+        cluster.sendSignal(TestCluster.createSignal(call, 1, Signal.Type.HOLD).toBuilder()
+                        .setOccurredAtMicros(cluster.getMachine(GATEWAY).getWallMicros() - 3 * SECOND)
+                        .build())
+                .awaitValue();
+        cluster.runFor(SECOND);
+        assertThat(cluster.feed.getEvents(EventType.LEG_HELD)).hasSize(1);
+    }
+
+    @Test
     void runsCommandOnManualLegAtOnceAfterHandoff() {
         cluster.runFor(5 * SECOND);
         long startMicros = cluster.simulation.getNowMicros();
@@ -121,7 +169,6 @@ class ShardKnownIssuesTest {
     }
 
     @Test
-    @ExpectedFailure(bug = "signals-14", message = "refusal delay")
     void refusesRequestAtLockTimeout() {
         cluster.network.addInterceptor(envelope -> !(envelope.message() instanceof JoinBatch batch
                 && JoinCodec.decodeBatch(batch).getFirst() instanceof Commit));

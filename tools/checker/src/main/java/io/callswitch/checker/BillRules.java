@@ -41,14 +41,16 @@ final class BillRules {
         return clock.getLastCommandMicros();
     }
 
-    /** Checks the bill in {@code hangup}, after {@link #applyEvent}. */
-    void checkBill(Event hangup, ReleaseCauses.Cause cause) {
+    /** Checks the bill in {@code hangup}, after {@link #applyEvent}. {@code hasPeers} is whether its call has other legs. */
+    void checkBill(Event hangup, ReleaseCauses.Cause cause, boolean hasPeers) {
         String legId = hangup.legId();
         Event.Data bill = hangup.data();
         endedAtMicros = Event.toMicros(bill.endedAt());
         estimated = bill.estimated();
         boolean released = hangup.signalSequence() == 0;
-        if (estimated ? !released : cause.estimated()) {
+        // A peer's undelivered hangup may precede the leg's own, and a hold may have an unknown order with a command.
+        boolean mayBeInexact = hasPeers || clock.getLastCommandMicros() != 0;
+        if (estimated ? !released && !mayBeInexact : cause.estimated()) {
             findings.report(
                     Rule.BILL_MISMATCH, hangup + " with reason " + bill.reason() + " has estimated " + estimated);
         }

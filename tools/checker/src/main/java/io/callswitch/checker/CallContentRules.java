@@ -45,8 +45,9 @@ final class CallContentRules {
         if (hangupCause != null) {
             call.removeLeg(legId);
         }
-        legUpdates.add(
-                new LegUpdate(legId, (legs, commandNumber) -> legs.applyEvent(event, commandNumber, hangupCause)));
+        boolean hasPeers = hangupCause != null && (!call.complete || !call.legIds.isEmpty());
+        legUpdates.add(new LegUpdate(
+                legId, (legs, commandNumber) -> legs.applyEvent(event, commandNumber, hangupCause, hasPeers)));
     }
 
     private void addLegs(CallModel call, Event event) {

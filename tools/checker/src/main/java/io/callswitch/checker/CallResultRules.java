@@ -81,7 +81,7 @@ final class CallResultRules {
         parties.remove(event.legId());
         // A delayed hangup or deadline can precede the answer.
         if (event.legId().equals(call.waitingLegId)
-                && !event.data().estimated()
+                && (event.signalSequence() != 0 || !event.data().estimated())
                 && Event.toMicros(event.data().endedAt()) < call.stayAnsweredAtMicros) {
             call.stayAnswered = false;
         }
@@ -90,6 +90,7 @@ final class CallResultRules {
                 event.data().answeredAt() != null && event.data().reason().equals("hangup");
         if (talked
                 && !supervising
+                && !call.releaseCauses.precedesConnection(event)
                 && call.legIds.size() == 1
                 && getParty(call.legIds.iterator().next()).releasedIfAlone) {
             call.requiredEndTime = event.time();

@@ -62,7 +62,7 @@ final class LegLedger {
     }
 
     /** {@code commandNumber} is that of the command whose result {@code event} is, or 0. Only a hangup has a {@code hangupCause}. */
-    void applyEvent(Event event, long commandNumber, ReleaseCauses.@Nullable Cause hangupCause) {
+    void applyEvent(Event event, long commandNumber, ReleaseCauses.@Nullable Cause hangupCause, boolean hasPeers) {
         if (hasEnded(event.legId())) {
             findings.report(Rule.LEG_NOT_IN_CALL, event + " names leg " + event.legId() + ", which has hung up");
             return;
@@ -70,7 +70,7 @@ final class LegLedger {
         LegModel leg = getLeg(event.legId());
         leg.applyEvent(event);
         if (hangupCause != null) {
-            leg.checkBill(event, hangupCause);
+            leg.checkBill(event, hangupCause, hasPeers);
             leg.getSignals().checkConfirmedBefore(commandNumber);
             endLeg(event.legId(), leg);
         }

@@ -67,8 +67,8 @@ final class LegModel {
         }
     }
 
-    void checkBill(Event hangup, ReleaseCauses.Cause cause) {
-        bill.checkBill(hangup, cause);
+    void checkBill(Event hangup, ReleaseCauses.Cause cause, boolean hasPeers) {
+        bill.checkBill(hangup, cause, hasPeers);
     }
 
     /** Checks a phone's record, after the leg's hangup. */

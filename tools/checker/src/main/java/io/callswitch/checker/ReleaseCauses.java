@@ -43,6 +43,11 @@ final class ReleaseCauses {
         }
     }
 
+    /** Returns whether {@code hangup} precedes the call's creation or a departure, before which a peer's own hangup may lie too. */
+    boolean precedesConnection(Event hangup) {
+        return Event.toMicros(hangup.data().endedAt()) < connectedThroughMicros;
+    }
+
     /** Returns the cause of {@code hangup}, which matters only if that is not a signal's event. */
     Cause applyHangup(Event hangup) {
         long timeMicros = hangup.getTimeMicros();

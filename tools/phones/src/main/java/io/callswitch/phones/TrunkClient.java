@@ -95,6 +95,7 @@ public final class TrunkClient {
         TrunkLeg leg = legs.get(legId);
         if (leg == null && !finishedLegIds.contains(legId)) {
             leg = new TrunkLeg(callId, legId);
+            advanceClock(leg);
             scheduleProbe(leg);
         }
         return leg;
@@ -111,8 +112,8 @@ public final class TrunkClient {
             throw new IllegalArgumentException("the " + builder.getType() + " signal of leg " + leg.getLegId() + " has "
                     + contentBytes + " bytes, and the limit is " + Trunks.MAX_SIGNAL_CONTENT_BYTES);
         }
-        Signal signal = leg.addSignal(
-                builder, scheduler.getWallMicros(), clusterTime.toClusterMicros(scheduler.getMonotonicMicros()));
+        Signal signal =
+                leg.addSignal(builder, advanceClock(leg), clusterTime.toClusterMicros(scheduler.getMonotonicMicros()));
         if (unconfirmedLegs.add(leg)) {
             leg.lastSendMicros = scheduler.getMonotonicMicros();
             leg.resendCount = 0;
@@ -154,7 +155,7 @@ public final class TrunkClient {
             if (legUnknown) {
                 allLegsKnown = false;
             } else {
-                handleDirective(directive);
+                handleDirective(directive, message.getDirectiveContext());
             }
         }
         if (allLegsKnown && message.getDirectiveBatch() != 0) {
@@ -206,13 +207,17 @@ public final class TrunkClient {
                 : instance.isLegOfEarlierInstance(directive, context);
     }
 
-    private void handleDirective(Directive directive) {
+    private void handleDirective(Directive directive, DirectiveContext context) {
         TrunkLeg leg = registerLeg(directive.getCallId(), directive.getLegId());
         if (leg == null) {
             return;
         }
         Directive previous = leg.getDirective();
-        if (leg.applyDirective(directive, scheduler.getWallMicros())) {
+        if (previous == null) {
+            // A delay only makes the context older, so a later time shows that the trunk's clock is slow.
+            leg.advanceClock(context.getTimeMicros(), scheduler.getMonotonicMicros());
+        }
+        if (leg.applyDirective(directive, advanceClock(leg))) {
             listener.onDirective(leg, previous);
             finishLegIfDone(leg);
         }
@@ -252,9 +257,13 @@ public final class TrunkClient {
                             .setState(Directive.State.RELEASE)
                             .setCause(CAUSE_NORMAL_UNSPECIFIED)
                             .build(),
-                    scheduler.getWallMicros());
+                    advanceClock(leg));
             listener.onDirective(leg, previous);
         }
+    }
+
+    private long advanceClock(TrunkLeg leg) {
+        return leg.advanceClock(scheduler.getWallMicros(), scheduler.getMonotonicMicros());
     }
 
     private void scheduleProbe(TrunkLeg leg) {

@@ -1,10 +1,12 @@
 package io.callswitch.phones;
 
+import io.callswitch.protocol.Trunks;
 import io.callswitch.protocol.proto.Directive;
 import io.callswitch.protocol.proto.DirectiveContext;
 import io.callswitch.protocol.proto.ProgressReport;
 import io.callswitch.protocol.proto.ProgressRequest;
 import io.callswitch.runtime.Scheduler;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 
@@ -13,6 +15,10 @@ final class TrunkInstance {
     /** Every node asks for reports, and during an outage every leg may have unconfirmed signals. */
     private static final long SCAN_INTERVAL_MICROS = 50_000;
 
+    /** A leg with an older unconfirmed signal is listed in the periodic reports. */
+    private static final long MIN_DELAY_MICROS = 200_000;
+
+    private final List<Integer> delayedLegHashes = new ArrayList<>();
     private final Scheduler scheduler;
     private final long instanceId;
     private final Collection<TrunkLeg> unconfirmedLegs;
@@ -20,6 +26,7 @@ final class TrunkInstance {
     private long nextScanUptimeMicros;
     private long confirmedThroughUptimeMicros;
     private long allConfirmedThroughUptimeMicros;
+    private long othersConfirmedThroughUptimeMicros;
 
     TrunkInstance(Scheduler scheduler, long instanceId, Collection<TrunkLeg> unconfirmedLegs) {
         this.scheduler = scheduler;
@@ -46,17 +53,8 @@ final class TrunkInstance {
 
     ProgressReport createReport(ProgressRequest request, List<TrunkLeg> requestedLegs) {
         long uptimeMicros = getUptimeMicros();
-        long wallMicros = scheduler.getWallMicros();
         if (uptimeMicros >= nextScanUptimeMicros) {
-            long oldestMicros = wallMicros;
-            long oldestOfAnyTypeMicros = wallMicros;
-            for (TrunkLeg leg : unconfirmedLegs) {
-                oldestMicros = leg.getConfirmedThroughMicros(oldestMicros);
-                oldestOfAnyTypeMicros = leg.getOldestUnconfirmedMicros(oldestOfAnyTypeMicros);
-            }
-            allConfirmedThroughUptimeMicros = uptimeMicros - (wallMicros - oldestOfAnyTypeMicros);
-            confirmedThroughUptimeMicros = uptimeMicros - (wallMicros - oldestMicros);
-            nextScanUptimeMicros = uptimeMicros + SCAN_INTERVAL_MICROS;
+            scanUnconfirmedLegs(uptimeMicros);
         }
         var report = ProgressReport.newBuilder()
                 .setRequest(request)
@@ -64,13 +62,41 @@ final class TrunkInstance {
                 .setUptimeMicros(uptimeMicros)
                 .setAnySignalAgeMicros(uptimeMicros - allConfirmedThroughUptimeMicros)
                 .setSignalAgeMicros(uptimeMicros - confirmedThroughUptimeMicros);
+        if (request.getLegIdsCount() == 0 && !delayedLegHashes.isEmpty()) {
+            report.addAllDelayedLegHashes(delayedLegHashes)
+                    .setOtherSignalAgeMicros(uptimeMicros - othersConfirmedThroughUptimeMicros);
+        }
         for (TrunkLeg leg : requestedLegs) {
+            long wallMicros = leg.getTimeMicros(startMicros + uptimeMicros);
             report.putSignalAgeMicrosByLeg(leg.getLegId(), wallMicros - leg.getConfirmedThroughMicros(wallMicros));
             report.putAnySignalAgeMicrosByLeg(leg.getLegId(), wallMicros - leg.getOldestUnconfirmedMicros(wallMicros));
             report.putSentDigitCountByLeg(leg.getLegId(), leg.getSentDigitCount());
             report.putDigitAgeMicrosByLeg(leg.getLegId(), leg.getDigitAgeMicros(wallMicros));
         }
         return report.build();
+    }
+
+    private void scanUnconfirmedLegs(long uptimeMicros) {
+        long maxAgeMicros = 0;
+        long maxAgeOfAnyTypeMicros = 0;
+        long maxOtherAgeMicros = 0;
+        delayedLegHashes.clear();
+        for (TrunkLeg leg : unconfirmedLegs) {
+            long legMicros = leg.getTimeMicros(startMicros + uptimeMicros);
+            long ageMicros = legMicros - leg.getConfirmedThroughMicros(legMicros);
+            maxAgeMicros = Math.max(maxAgeMicros, ageMicros);
+            maxAgeOfAnyTypeMicros =
+                    Math.max(maxAgeOfAnyTypeMicros, legMicros - leg.getOldestUnconfirmedMicros(legMicros));
+            if (ageMicros > MIN_DELAY_MICROS && delayedLegHashes.size() < Trunks.MAX_DELAYED_LEG_COUNT) {
+                delayedLegHashes.add(leg.getLegId().hashCode());
+            } else {
+                maxOtherAgeMicros = Math.max(maxOtherAgeMicros, ageMicros);
+            }
+        }
+        confirmedThroughUptimeMicros = uptimeMicros - maxAgeMicros;
+        allConfirmedThroughUptimeMicros = uptimeMicros - maxAgeOfAnyTypeMicros;
+        othersConfirmedThroughUptimeMicros = uptimeMicros - maxOtherAgeMicros;
+        nextScanUptimeMicros = uptimeMicros + SCAN_INTERVAL_MICROS;
     }
 
     private long getUptimeMicros() {

@@ -38,6 +38,9 @@ public final class TrunkLeg {
     private long releasedAtMicros;
     private String heardDigits = "";
 
+    /** The leg's time minus the monotonic time. It never decreases, so a wall clock that moves back shortens no bill. */
+    private long clockOffsetMicros = Long.MIN_VALUE;
+
     TrunkLeg(String callId, String legId) {
         this.callId = callId;
         this.legId = legId;
@@ -74,6 +77,16 @@ public final class TrunkLeg {
         return current.getPlaybacksList().stream()
                 .filter(playback -> !previous.getPlaybacksList().contains(playback))
                 .toList();
+    }
+
+    /** Returns the leg's time at {@code monotonicMicros}, after advancing its clock to at least {@code minTimeMicros}. */
+    long advanceClock(long minTimeMicros, long monotonicMicros) {
+        clockOffsetMicros = Math.max(clockOffsetMicros, minTimeMicros - monotonicMicros);
+        return getTimeMicros(monotonicMicros);
+    }
+
+    long getTimeMicros(long monotonicMicros) {
+        return monotonicMicros + clockOffsetMicros;
     }
 
     int getShard() {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 import static org.assertj.core.api.Assertions.within;
 
+import io.callswitch.calls.json.EventJson;
 import io.callswitch.protocol.CallIds;
 import io.callswitch.protocol.Trunks;
 import io.callswitch.protocol.proto.Bill;
@@ -14,11 +15,14 @@ import io.callswitch.protocol.proto.Event.Reason;
 import io.callswitch.protocol.proto.EventType;
 import io.callswitch.protocol.proto.Role;
 import io.callswitch.protocol.proto.Signal;
+import io.callswitch.protocol.proto.SignalAck;
 import io.callswitch.protocol.proto.TrunkMessage;
 import io.callswitch.simulation.cluster.SimulatedNode;
 import io.callswitch.simulation.workload.RandomTraffic;
 import io.callswitch.testing.ExpectedFailure;
 import io.callswitch.testkit.MessageInterceptor;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.junit.jupiter.api.AutoClose;
@@ -39,6 +43,158 @@ class BillingScenariosTest {
     BillingScenariosTest(long seed) {
         scenario = new Scenario(seed);
         runSeconds(2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2000, 2200, 4000})
+    void appliesBothHangupsThatPrecedeJoin(int secondTalkMillis) {
+        CommandResult first = originateCall("talk-2000", "");
+        CommandResult second = originateCall("talk-" + secondTalkMillis, "");
+        runSeconds(1);
+        scenario.simulation.getNetwork().isolate(TRUNK_ID);
+        runSeconds(6);
+        scenario.joinCalls(first.getCallId(), "bridge", second.getCallId());
+        runSeconds(2);
+        scenario.simulation.getNetwork().heal();
+        runSeconds(3);
+
+        assertBill(first, Reason.HANGUP, 2, false);
+        assertBill(second, Reason.HANGUP, secondTalkMillis / 1e3, false);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void billsTrueDurationAfterTrunkClockMovesBack(boolean duringCall) {
+        var machine = scenario.simulation.getMachine(TRUNK_ID);
+        machine.jumpWallClock(duringCall ? 0 : -10 * SECOND_MICROS);
+        CommandResult caller = createQueuedCaller();
+        runSeconds(15);
+        machine.jumpWallClock(duringCall ? -10 * SECOND_MICROS : 0);
+        runSeconds(5);
+        sendSignal(caller, Signal.newBuilder().setType(Signal.Type.HANGUP));
+        runSeconds(1);
+
+        assertBill(caller, Reason.HANGUP, 20, false);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0.1, HANGUP, false", "10, HANGUP, true", "70, TRUNK_LOST, true"})
+    void confirmsNoSignalThatReleaseDiscards(double cutSeconds, Reason reason, boolean estimated) {
+        CommandResult call = originateCall("100", "");
+        runSeconds(2);
+        var acks = new ArrayList<SignalAck>();
+        scenario.simulation.getNetwork().addInterceptor(envelope -> {
+            if (envelope.message() instanceof TrunkMessage message) {
+                acks.addAll(message.getSignalAcksList());
+            }
+            return true;
+        });
+        scenario.simulation.getNetwork().isolate(TRUNK_ID);
+        typeDigit(call, "1");
+        sendSignal(call, Signal.newBuilder().setType(Signal.Type.HANGUP));
+        runSeconds(cutSeconds);
+        submitLegCommand(call, "hangup");
+        runSeconds(0.2);
+        scenario.simulation.getNetwork().heal();
+        runSeconds(3);
+
+        assertBill(call, reason, 2, estimated);
+        assertThat(scenario.getEvents(EventType.DTMF_RECEIVED)).isEmpty();
+        assertThat(acks).isNotEmpty().allMatch(ack -> ack.getLegUnknown() && ack.getSignalSequence() == 0);
+        assertThat(scenario.phones.getTrunk().getLegs()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void estimatesBillOfLegThatUndeliveredHangupMayRelease(boolean keepAlone) {
+        CommandResult caller = originateCall("talk-8000", "");
+        CommandResult agent = scenario.sendCommand(
+                caller.getCallId(), "{'type':'dial','to':'1','trunk':'manual','keep_alone':" + keepAlone + "}");
+        scenario.sendLegCommand(agent.getCallId(), "answer", agent.getLegId());
+        runSeconds(2);
+        scenario.simulation.getNetwork().isolate(TRUNK_ID);
+        runSeconds(18);
+        scenario.client.submitSignal(
+                Scenario.createSignal(agent, 1, Signal.Type.HANGUP).build());
+        runSeconds(1);
+        scenario.simulation.getNetwork().heal();
+        runSeconds(3);
+
+        assertBill(caller, Reason.HANGUP, 8, false);
+        assertBill(agent, Reason.HANGUP, 20, !keepAlone);
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            quoteCharacter = '"',
+            value = {"'dequeue'|1", "'enqueue','queue':'support'|1", "'stop_recording'|1", "'hangup'|2", "'bridge'|2"})
+    void estimatesStayAndRecordingThatCloseWithoutTrunk(String command, int expectedCount) {
+        CommandResult caller = originateCall("talk-8000", "");
+        CommandResult other = scenario.createCall("");
+        for (CommandResult call : List.of(caller, other)) {
+            scenario.sendCommand(call.getCallId(), "{'type':'enqueue','queue':'sales'}");
+            scenario.sendCommand(call.getCallId(), "{'type':'start_recording'}");
+        }
+        runSeconds(2);
+        scenario.simulation.getNetwork().isolate(TRUNK_ID);
+        runSeconds(18);
+        if (command.equals("'bridge'")) {
+            scenario.joinCalls(other.getCallId(), "bridge", caller.getCallId());
+        } else {
+            scenario.sendCommand(caller.getCallId(), "{'type':" + command + "}");
+        }
+        runSeconds(1);
+
+        assertThat(scenario.getEvents())
+                .filteredOn(event ->
+                        event.getType() == EventType.CALL_DEQUEUED || event.getType() == EventType.RECORDING_STOPPED)
+                .hasSize(expectedCount)
+                .allMatch(BillingScenariosTest::isEstimated);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void cancelsRingingLegsWithoutWaitingForTicks(boolean pipelined) {
+        CommandResult call = originateCall("100", "");
+        var targets = new ArrayList<CommandResult>();
+        for (int index = 0; index < 20; index++) {
+            targets.add(scenario.sendCommand(call.getCallId(), "{'type':'dial','to':'no-answer'}"));
+        }
+        runSeconds(1);
+        for (CommandResult target : targets) {
+            if (pipelined) {
+                submitLegCommand(target, "hangup");
+            } else {
+                scenario.sendLegCommand(call.getCallId(), "hangup", target.getLegId());
+            }
+        }
+        runSeconds(3);
+
+        List<Event> hangups = scenario.getEvents(EventType.LEG_HANGUP);
+        assertThat(hangups).hasSize(20);
+        assertThat(hangups.getLast().getTimeMicros() - hangups.getFirst().getTimeMicros())
+                .isLessThan(SECOND_MICROS / 2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void ordersRingTimeoutAfterEarlierHangupOfCaller(boolean reachable) {
+        CommandResult caller = originateCall("talk-2000", "");
+        CommandResult agent = scenario.sendCommand(
+                caller.getCallId(), "{'type':'dial','to':'no-answer','ring_timeout_ms':7000,'trunk':'manual'}");
+        runSeconds(1);
+        if (!reachable) {
+            scenario.simulation.getNetwork().isolate(TRUNK_ID);
+        }
+        delaySignals(caller, 9);
+        scenario.simulation.getNetwork().heal();
+        runSeconds(3);
+
+        assertThat(scenario.getEvents(EventType.LEG_HANGUP))
+                .filteredOn(event -> event.getLegId().equals(agent.getLegId()))
+                .extracting(Event::getReason, BillingScenariosTest::isEstimated)
+                .containsExactly(reachable ? tuple(Reason.PEER_HANGUP, false) : tuple(Reason.RING_TIMEOUT, true));
     }
 
     @Test
@@ -75,6 +231,7 @@ class BillingScenariosTest {
                 .filteredOn(Event::hasBill)
                 .hasSizeGreaterThan(20)
                 .noneMatch(hangup -> hangup.getBill().getEstimated());
+        assertThat(scenario.getEvents()).noneMatch(BillingScenariosTest::isEstimated);
     }
 
     @Test
@@ -573,7 +730,6 @@ class BillingScenariosTest {
     }
 
     @Test
-    @ExpectedFailure(bug = "history-8", message = "to be close to")
     void estimatesLostLegWhileSignalOfAnotherCallStaysUnconfirmed() {
         CommandResult call = originateCall("100", "");
         CommandResult other = originateCall("100", "");
@@ -587,6 +743,7 @@ class BillingScenariosTest {
         runSeconds(2);
 
         assertBill(call, Reason.TRUNK_LOST, 20, true);
+        assertBill(other, Reason.TRUNK_LOST, 1, true);
     }
 
     @Test
@@ -608,6 +765,10 @@ class BillingScenariosTest {
                 .extracting(Event::getText)
                 .as("keys after the terminator")
                 .containsExactly("#", "1");
+    }
+
+    private static boolean isEstimated(Event event) {
+        return new String(EventJson.renderEvent(1, event), StandardCharsets.UTF_8).contains("\"estimated\":true");
     }
 
     private CommandResult createQueuedCaller() {

@@ -181,6 +181,13 @@ public final class EventJson {
                     !answered
                             && Event.Reason.forNumber((int) event.getLong(Event.REASON_FIELD_NUMBER))
                                     == Event.Reason.HANGUP);
+            writeEstimateMark(output, stay, QueueStay.ESTIMATED_FIELD_NUMBER);
+        }
+    }
+
+    private static void writeEstimateMark(JsonOutput output, WireMessage activity, int estimatedField) {
+        if (activity.hasField(estimatedField)) {
+            output.writeBoolean("estimated", true);
         }
     }
 
@@ -196,6 +203,7 @@ public final class EventJson {
                     "duration_ms",
                     getEndMicros(event, recording, Recording.ENDED_AT_MICROS_FIELD_NUMBER)
                             - recording.getLong(Recording.STARTED_AT_MICROS_FIELD_NUMBER));
+            writeEstimateMark(output, recording, Recording.ESTIMATED_FIELD_NUMBER);
         }
     }
 }

@@ -80,10 +80,12 @@ final class CallLocks {
         resumeWaiters(locksByCall.remove(lock.callNumber()));
     }
 
-    /** Refuses the tasks that have waited too long. The locks stay. */
+    /** Refuses all tasks of a call whose first task has waited too long, because a later one may be a resend of it. The locks stay. */
     void checkTimeouts(long nowMicros) {
         for (LockedCall locked : locksByTransaction.values()) {
-            while (!locked.waiters().isEmpty() && locked.waiters().getFirst().deadlineMicros() <= nowMicros) {
+            boolean timedOut =
+                    !locked.waiters().isEmpty() && locked.waiters().getFirst().deadlineMicros() <= nowMicros;
+            while (timedOut && !locked.waiters().isEmpty()) {
                 node.incrementCounter(Name.LOCK_TIMEOUTS);
                 String detail = "The call is locked by a join that shard "
                         + locked.lock().transaction().shard() + " has not decided.";

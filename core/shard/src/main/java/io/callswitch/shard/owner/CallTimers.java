@@ -122,7 +122,9 @@ final class CallTimers {
         LegLiveness liveness = proposer.getLiveness();
         long nowMicros = proposer.getNowMicros();
         Transition transition = CallEngine.expireTimers(call, proposer, liveness::hasAllDigits);
-        boolean releaseUnconfirmed = isUnconfirmed(transition);
+        boolean waitsForPeer =
+                EndTime.listUnconfirmedPeers(call, proposer).stream().anyMatch(releaseWaits::isReachable);
+        boolean releaseUnconfirmed = waitsForPeer || isUnconfirmed(transition);
         if (polling && (releaseUnconfirmed || !streamDueGathers(call, nowMicros).allMatch(liveness::hasAllDigits))) {
             releaseWaits.requestReports(call, List.of());
             updateDeadline(
@@ -130,7 +132,10 @@ final class CallTimers {
         }
         if (releaseUnconfirmed) {
             transition = CallEngine.expireLegTimers(
-                    call, proposer, liveness::hasAllDigits, leg -> EndTime.isRingDeadlineConfirmed(leg, proposer));
+                    call,
+                    proposer,
+                    liveness::hasAllDigits,
+                    leg -> !waitsForPeer && EndTime.isRingDeadlineConfirmed(leg, proposer));
         }
         if (isUnconfirmed(transition)) {
             transition = CallEngine.expireLegTimers(call, proposer, liveness::hasAllDigits, _ -> false);

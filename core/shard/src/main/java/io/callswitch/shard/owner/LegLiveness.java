@@ -93,7 +93,9 @@ final class LegLiveness {
         }
         LegReport report = findReport(leg);
         return Math.max(
-                table.getConfirmedThroughMicros(trunk, leg.getLastActivityMicros(), generation),
+                Math.max(
+                        table.getConfirmedThroughMicros(trunk, leg.getLastActivityMicros(), generation),
+                        node.trunks().getPartialProgressMicros(leg)),
                 Math.max(signals.getNextSignalMicros(leg), report == null ? 0 : report.confirmedThroughMicros()));
     }
 

@@ -102,6 +102,16 @@ final class Proposer implements CallContext {
         return signalProgress.mayLackSignals(leg, timeMicros);
     }
 
+    @Override
+    public boolean mayHaveOvertaken(WireLeg leg, long signalMicros, long commandMicros) {
+        return signalProgress.mayHaveOvertaken(leg, signalMicros, commandMicros);
+    }
+
+    @Override
+    public boolean hasPendingHangup(WireLeg leg, long timeMicros) {
+        return signalProgress.hasPendingHangup(leg, timeMicros);
+    }
+
     SignalProgress getSignalProgress() {
         return signalProgress;
     }

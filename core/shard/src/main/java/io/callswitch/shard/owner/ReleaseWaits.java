@@ -65,6 +65,7 @@ final class ReleaseWaits {
      * @param addressed the call whose later commands wait behind {@code task}, which is {@code call} or the first source of its join
      */
     boolean waitBeforeCommand(WireCall addressed, WireCall call, RequestTask request, Task task) {
+        long firstRunMicros = request.assignFirstRun(proposer.getNowMicros());
         Wait wait = waitsByCallId.isEmpty() ? null : waitsByCallId.get(addressed.getCallId());
         if (wait != null && !wait.tasks.isEmpty()) {
             queueTask(wait, task);
@@ -79,7 +80,6 @@ final class ReleaseWaits {
         }
         // The other commands discard no answer and no digit of a gather, so they need no round trip to a healthy trunk.
         boolean exact = command.getType() == Command.Type.HANGUP || command.getType() == Command.Type.STOP_GATHER;
-        long firstRunMicros = request.assignFirstRun(proposer.getNowMicros());
         List<WireLeg> legs = EndTime.listUnconfirmedLegs(
                 call, firstRunMicros - (exact ? 0 : EndTime.MAX_UNCONFIRMED_MICROS), proposer);
         if (!legs.isEmpty()) {
@@ -87,6 +87,14 @@ final class ReleaseWaits {
             legs = legs.stream()
                     .filter(leg -> !leg.hasTrunk(Trunks.MANUAL) || proposer.mayLackSignals(leg, firstRunMicros))
                     .toList();
+        }
+        if (wait != null && wait.requestedAtMicros < firstRunMicros) {
+            // The last report cannot cover this command.
+            wait.requestedInTick = false;
+        }
+        if (wait != null && legs.isEmpty()) {
+            // The trunk has answered, so the next task gets a whole timeout.
+            wait.waitedMicros = 0;
         }
         return waitForSignals(addressed, legs, request.getRequest(), task);
     }
@@ -108,6 +116,7 @@ final class ReleaseWaits {
                 : request.getCommand().getType() == Command.Type.HANGUP;
         if (!wait.requestedInTick) {
             wait.requestedInTick = true;
+            wait.requestedAtMicros = proposer.getNowMicros();
             requestReports(call, unconfirmedLegs);
         }
         queueTask(wait, task);
@@ -141,7 +150,7 @@ final class ReleaseWaits {
         return true;
     }
 
-    private boolean isReachable(WireLeg leg) {
+    boolean isReachable(WireLeg leg) {
         return leg.hasTrunk(Trunks.MANUAL) || node.trunks().isReachable(leg.getTrunk());
     }
 
@@ -217,6 +226,7 @@ final class ReleaseWaits {
         final List<Task> tasks = new ArrayList<>(1);
         long waitedMicros;
         long idleMicros;
+        long requestedAtMicros;
         boolean requestedInTick;
         boolean hasHangup;
     }

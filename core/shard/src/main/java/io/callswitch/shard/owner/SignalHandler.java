@@ -155,6 +155,7 @@ final class SignalHandler {
                 node.incrementCounter(Name.REPEATED_SIGNALS);
                 confirmSignal(task);
             }
+            case SignalResult.Discarded(boolean precedesRelease) -> discardSignal(task, precedesRelease);
             case SignalResult.Early(long expectedSequence) -> {
                 String detail = "Leg " + signal.getLegId() + " needs signal_sequence " + expectedSequence + " before "
                         + signal.getSignalSequence() + ".";
@@ -183,6 +184,18 @@ final class SignalHandler {
         holdSignal(task, new Problem(ErrorCode.UNAVAILABLE, detail));
     }
 
+    /** A posted signal that races with the release succeeds like any other that does not apply to its leg's state. */
+    private void discardSignal(RequestTask task, boolean precedesRelease) {
+        if (!precedesRelease && task.getRequest().getTrunk().isEmpty()) {
+            confirmSignal(task);
+            return;
+        }
+        Signal signal = task.getRequest().getSignal();
+        String detail = "Leg " + signal.getLegId() + " was released before signal_sequence "
+                + signal.getSignalSequence() + " arrived, so that signal is not saved.";
+        proposer.sendAfterProposals(task, new Reply.Failed(new Problem(ErrorCode.INVALID_STATE, detail)));
+    }
+
     private void proposeSignal(RequestTask task, WireCall call, Transition transition) {
         Signal signal = task.getRequest().getSignal();
         // A hangup passes the quota, and so do the signals that must precede it or a timeout.
@@ -205,7 +218,11 @@ final class SignalHandler {
 
     private void recordNextSignal(WireCall call, Signal signal) {
         WireLeg leg = Objects.requireNonNull(call.findLeg(signal.getLegId()));
-        proposer.getSignalProgress().recordNextSignal(leg, CallEngine.resolveSignalMicros(leg, signal, proposer));
+        proposer.getSignalProgress()
+                .recordNextSignal(
+                        leg,
+                        CallEngine.resolveSignalMicros(leg, signal, proposer),
+                        signal.getType() == Signal.Type.HANGUP);
     }
 
     private void confirmSignal(RequestTask task) {

@@ -60,19 +60,32 @@ final class SignalProgress {
                     Math.max(
                             report.getSignalAgeMicrosByLegOrDefault(legId, 0),
                             report.getDigitAgeMicrosByLegOrDefault(legId, 0)));
-            reportsByLeg.putLast(legId, createRecord(0, requestMicros - ageMicros));
+            reportsByLeg.putLast(legId, createRecord(0, requestMicros - ageMicros, /* hangup= */ false));
         }
     }
 
     /** Records that the next signal of {@code leg} occurred at {@code timeMicros}, and has arrived but waits or was refused. */
-    void recordNextSignal(WireLeg leg, long timeMicros) {
-        nextSignalsByLeg.putLast(leg.getLegId(), createRecord(leg.getLastSignalSequence() + 1, timeMicros));
+    void recordNextSignal(WireLeg leg, long timeMicros, boolean hangup) {
+        nextSignalsByLeg.putLast(leg.getLegId(), createRecord(leg.getLastSignalSequence() + 1, timeMicros, hangup));
     }
 
     /** Returns the time of the next signal of {@code leg}, or 0 if that has not arrived. */
     long getNextSignalMicros(WireLeg leg) {
-        LegRecord next = findRecord(nextSignalsByLeg, leg);
-        return next != null && next.signalSequence() == leg.getLastSignalSequence() + 1 ? next.timeMicros() : 0;
+        LegRecord next = findNextSignal(leg);
+        return next == null ? 0 : next.timeMicros();
+    }
+
+    boolean hasPendingHangup(WireLeg leg, long timeMicros) {
+        LegRecord next = findNextSignal(leg);
+        return next != null && next.hangup() && next.timeMicros() < timeMicros;
+    }
+
+    /** The manual trunk sends no reports, so only an outage of the owner after {@code signalMicros} shows a delay. */
+    boolean mayHaveOvertaken(WireLeg leg, long signalMicros, long commandMicros) {
+        long latestReportMicros = node.actionClock().getWallMicros() - EndTime.MAX_UNCONFIRMED_MICROS;
+        return leg.hasTrunk(Trunks.MANUAL)
+                ? precedesService(signalMicros) || findNextSignal(leg) != null
+                : mayLackSignals(leg, Math.min(commandMicros, latestReportMicros));
     }
 
     /**
@@ -88,9 +101,7 @@ final class SignalProgress {
         }
         long ageMicros = node.actionClock().getWallMicros() - timeMicros;
         if (leg.hasTrunk(Trunks.MANUAL)) {
-            long nowMicros = node.actionClock().getMonotonicMicros();
-            long servingMicros = wasPaused(nowMicros) ? 0 : nowMicros - servingSinceMicros;
-            return servingMicros < RETRY_PERIOD_MICROS && ageMicros > servingMicros + MIN_OUTAGE_MICROS;
+            return getServingMicros() < RETRY_PERIOD_MICROS && precedesService(timeMicros);
         }
         long toleranceMicros =
                 leg.isAnswered() && !leg.hasGather() ? Math.max(0, EndTime.MAX_UNCONFIRMED_MICROS - ageMicros) : 0;
@@ -101,12 +112,26 @@ final class SignalProgress {
         return confirmedThroughMicros < timeMicros - toleranceMicros;
     }
 
+    private @Nullable LegRecord findNextSignal(WireLeg leg) {
+        LegRecord next = findRecord(nextSignalsByLeg, leg);
+        return next != null && next.signalSequence() == leg.getLastSignalSequence() + 1 ? next : null;
+    }
+
+    private boolean precedesService(long timeMicros) {
+        return node.actionClock().getWallMicros() - timeMicros > getServingMicros() + MIN_OUTAGE_MICROS;
+    }
+
+    private long getServingMicros() {
+        long nowMicros = node.actionClock().getMonotonicMicros();
+        return wasPaused(nowMicros) ? 0 : nowMicros - servingSinceMicros;
+    }
+
     private boolean wasPaused(long nowMicros) {
         return nowMicros - lastTickMicros > node.settings().tickMicros() + MIN_OUTAGE_MICROS;
     }
 
-    private LegRecord createRecord(long signalSequence, long timeMicros) {
-        return new LegRecord(signalSequence, timeMicros, lastTickMicros + RECORD_LIFETIME_MICROS);
+    private LegRecord createRecord(long signalSequence, long timeMicros, boolean hangup) {
+        return new LegRecord(signalSequence, timeMicros, hangup, lastTickMicros + RECORD_LIFETIME_MICROS);
     }
 
     private static @Nullable LegRecord findRecord(Map<String, LegRecord> records, WireLeg leg) {
@@ -119,5 +144,5 @@ final class SignalProgress {
         }
     }
 
-    private record LegRecord(long signalSequence, long timeMicros, long expiresAtMicros) {}
+    private record LegRecord(long signalSequence, long timeMicros, boolean hangup, long expiresAtMicros) {}
 }

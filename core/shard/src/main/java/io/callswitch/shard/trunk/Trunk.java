@@ -16,6 +16,7 @@ final class Trunk {
 
     final String name;
     final String peerId;
+    final PartialProgress partialProgress = new PartialProgress();
 
     /** The time online since the last message from the trunk, direct or relayed, or else since its first directive. */
     long inactiveMicros;
@@ -116,6 +117,7 @@ final class Trunk {
                 .setStartedAtMicros(startedAtMicros)
                 .setConfirmedThroughMicros(requestedAtMicros - report.getSignalAgeMicros())
                 .build();
+        partialProgress.recordReport(progress, report);
         return progress;
     }
 }

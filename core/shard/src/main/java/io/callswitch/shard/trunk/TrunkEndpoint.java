@@ -2,6 +2,7 @@ package io.callswitch.shard.trunk;
 
 import com.google.protobuf.ByteString;
 import io.callswitch.calls.LegDirective;
+import io.callswitch.calls.WireLeg;
 import io.callswitch.protocol.CallIds;
 import io.callswitch.protocol.ClusterSetting;
 import io.callswitch.protocol.ClusterView;
@@ -220,6 +221,12 @@ public final class TrunkEndpoint {
                 .mapToLong(trunk -> trunk.roundTripMicros)
                 .min()
                 .orElse(0);
+    }
+
+    /** Returns the progress of {@code leg} while other legs hold that of its trunk back, and otherwise 0. */
+    public long getPartialProgressMicros(WireLeg leg) {
+        Trunk trunk = trunks.get(leg.getTrunk());
+        return trunk == null ? 0 : trunk.partialProgress.getConfirmedThroughMicros(leg);
     }
 
     /** Returns the latest progress of each trunk. */
