@@ -159,9 +159,10 @@ RecoveryPlan:
   allOf:
     - $ref: '#/components/schemas/RecoveryConfirmation'
     - type: object
-      required: [groups, copied_node_ids, consequences, warnings]
+      required: [groups, copied_node_ids, outdated_node_ids, consequences, warnings]
       properties:
         groups: {type: array, items: {$ref: '#/components/schemas/LostGroup'}}
         copied_node_ids: {$ref: '#/components/schemas/Names'}
+        outdated_node_ids: {$ref: '#/components/schemas/Names'}
         consequences: {type: array, items: {type: string}}
         warnings: {type: array, items: {type: string}}

@@ -83,6 +83,9 @@ public final class Node {
         history = feed != null && gateway != null
                 ? new CallHistory(environment, feed, gateway.getQueries(), settings.feed())
                 : null;
+        if (feed != null) {
+            controller.getRecovery().setFeedReporter(feed::reportPublishedEntries);
+        }
         controller.start(new RoleActivity(environment.nodeId(), diskBudget, shards, feed, gateway));
         replication.start(this::createStateMachine);
     }

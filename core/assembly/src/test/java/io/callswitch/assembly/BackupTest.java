@@ -454,7 +454,6 @@ class BackupTest {
     }
 
     @Test
-    @ExpectedFailure(bug = "recovery-17", message = "Expecting code to raise a throwable")
     void refusesADirectoryFromBeforeARollbackWhoseOffsetsHaveExpired() {
         setRetention(60 * SECOND);
         Map<String, SimulatedDisk.Backup> snapshots = new LinkedHashMap<>();
@@ -508,6 +507,34 @@ class BackupTest {
         assertThat(TestStream.openAfter(cluster, endOffset).events)
                 .as("second bills")
                 .noneMatch(Event::hasBill);
+    }
+
+    @Test
+    void updatesADirectoryWhoseOffsetsHaveExpiredAfterRestarts() {
+        setRetention(SECOND);
+        for (int restartCount = 0; restartCount < 3; restartCount++) {
+            traffic.createCall();
+            cluster.simulation.runFor(5 * SECOND);
+            assertThat(runBackup().endOffset()).isEqualTo(getFeed().getFloorOffset());
+            nodes.forEach(node -> getMachine(node).crash());
+            nodes.forEach(node -> cluster.startNode(node.getId()));
+            cluster.waitUntilServing();
+        }
+    }
+
+    /** The next restore starts its offsets at the wall clock. */
+    @Test
+    void givesNoRestoredEventAnOffsetThatIsAheadOfTheClock() {
+        for (int count = 0; count < 4000; count++) {
+            cluster.submitCommand("", traffic.createOriginate().build(), _ -> {});
+            cluster.simulation.runFor(1000);
+        }
+        long endOffset = runBackup().endOffset();
+        startRestoredNodes();
+
+        cluster.simulation.runUntil(() -> getFeed().getFloorOffset() > endOffset, 30 * SECOND);
+
+        assertThat(getFeed().getEndOffset()).isLessThan(cluster.getNode("gateway-1").getReplication().getClusterTimeMicros());
     }
 
     /** Returns the conference id. */

@@ -1,5 +1,11 @@
 package io.callswitch.assembly;
 
+import io.callswitch.testkit.MessageInterceptor;
+import io.callswitch.protocol.proto.PublicationMessage;
+import java.util.stream.Stream;
+import java.util.function.BinaryOperator;
+import java.util.function.Function;
+import java.util.Objects;
 import static io.callswitch.assembly.TestCluster.SECOND;
 import static io.callswitch.assembly.TestCluster.getErrorCode;
 import static io.callswitch.assembly.TestCluster.getValue;
@@ -54,7 +60,7 @@ class RecoveryTest {
         Command originate = traffic.createOriginate().build();
         CommandResult call = getValue(cluster.sendCommand("", originate));
         simulation.runFor(SECOND);
-        assertThat(cluster.readPlan()).isEqualTo(new RecoveryPlan(List.of(), List.of(), List.of()));
+        assertThat(cluster.readPlan()).isEqualTo(new RecoveryPlan(List.of(), List.of(), List.of(), List.of()));
         cluster.loseDisks(SWITCH_MAJORITY);
         simulation.runFor(10 * SECOND);
 
@@ -74,16 +80,19 @@ class RecoveryTest {
         traffic.verifyAndEndCalls();
     }
 
-    /** A follower learns of a commit after the client does, and saves it at its next tick. */
+    /** A follower saves a commit only at its next tick. Until then, the feed proves it. */
     @ParameterizedTest
-    @CsvSource({"0, false", "300000, true"})
-    void keepsCallOnlyIfSeedHadSavedItsCommit(long crashDelayMicros, boolean expectedLive) {
+    @CsvSource({"0, false", "0, true", "110000, true", "300000, true"})
+    void keepsCallOnlyIfSeedHadSavedItsEntry(long crashDelayMicros, boolean expectedLive) {
         CommandResult call = traffic.createCall();
         simulation.runFor(SECOND);
         String ownerId = cluster.getOwnerId(CallIds.parseShard(call.getCallId()));
         String seedId = ownerId.equals("switch-3") ? "switch-2" : "switch-3";
         Command enqueue =
                 traffic.createCommand(Command.Type.ENQUEUE).setQueue("sales").build();
+        if (!expectedLive) {
+            isolateNodes(seedId);
+        }
         Result<CommandResult> outcome = cluster.sendCommand(call.getCallId(), enqueue);
         simulation.runFor(crashDelayMicros);
         simulation.getMachine(seedId).crash();
@@ -91,6 +100,7 @@ class RecoveryTest {
         cluster.loseDisks(cluster.switchIds.stream()
                 .filter(nodeId -> !nodeId.equals(seedId))
                 .toList());
+        simulation.getNetwork().heal();
         cluster.startNode(seedId);
         cluster.recoverGroups();
 
@@ -187,6 +197,52 @@ class RecoveryTest {
         assertThat(getErrorCode(cluster.sendCommand(conferenceId, enqueue))).isEqualTo(ErrorCode.REQUEST_EXPIRED);
         String unusedId = CallIds.formatConferenceId(traffic.createCall().getCallId());
         assertThat(getErrorCode(cluster.sendCommand(unusedId, enqueue))).isEqualTo(ErrorCode.CALL_NOT_FOUND);
+    }
+
+    @Test
+    void billsTheLegThatLeftALostCallBetweenTwoSurvivingOnes() {
+        var large = new TestCluster(1, 5, ReplicationSettings.createDefault());
+        var commands = new TestTraffic(large);
+        Function<CommandResult, List<String>> listVoters = call -> {
+            int shard = CallIds.parseShard(call.getCallId());
+            return Objects.requireNonNull(large.getNode(large.getOwnerId(shard)).getReplication().getLog(shard)).getDesiredVoterIds();
+        };
+        CommandResult lostCall = commands.createCall();
+        List<String> lostNodeIds = listVoters.apply(lostCall);
+        List<CommandResult> calls = Stream.generate(commands::createCall)
+                .filter(call -> !lostNodeIds.containsAll(listVoters.apply(call)))
+                .limit(3)
+                .toList();
+        BinaryOperator<CommandResult> joinCalls = (target, other) -> getValue(large.sendCommand(
+                target.getCallId(),
+                commands.createCommand(Command.Type.CONFERENCE).setOtherCallId(other.getCallId()).build()));
+        large.simulation.runFor(5 * SECOND);
+        CommandResult ancestor = getValue(large.sendCommand(
+                calls.get(0).getCallId(),
+                commands.createCommand(Command.Type.BRIDGE).setOtherCallId(calls.get(1).getCallId()).build()));
+        large.simulation.runFor(SECOND);
+        MessageInterceptor publicationBlocker = envelope -> !(envelope.message() instanceof PublicationMessage);
+        large.simulation.getNetwork().addInterceptor(publicationBlocker);
+        CommandResult lostJoin = joinCalls.apply(lostCall, ancestor);
+        getValue(large.sendCommand(
+                lostJoin.getCallId(),
+                commands.createCommand(Command.Type.HANGUP).setLegId(calls.get(0).getLegId()).build()));
+        CommandResult descendant = getValue(large.sendCommand(
+                calls.get(2).getCallId(),
+                commands.createCommand(Command.Type.CONFERENCE).setOtherCallId(lostJoin.getCallId()).build()));
+        assertThat(listVoters.apply(lostJoin)).isEqualTo(lostNodeIds);
+        assertThat(listVoters.apply(descendant)).isNotEqualTo(lostNodeIds);
+        large.simulation.runFor(SECOND);
+        large.loseDisks(lostNodeIds);
+        large.simulation.getNetwork().removeInterceptor(publicationBlocker);
+
+        large.recoverGroups();
+        commands.verifyAndEndCalls();
+
+        assertThat(large.readFeed("gateway-1"))
+                .filteredOn(Event::hasBill)
+                .extracting(Event::getLegId)
+                .containsOnlyOnceElementsOf(calls.stream().map(CommandResult::getLegId).toList());
     }
 
     @Test

@@ -353,7 +353,6 @@ class RestoreTest {
     }
 
     @Test
-    @ExpectedFailure(bug = "recovery-6", message = "result of the move")
     void refusesMoveOfASwitchCopyThatLacksTheLastEventsOfTheFeed() {
         var small = new TestCluster(1, 1, ReplicationSettings.createDefault());
         var simulation = small.simulation;
@@ -385,6 +384,8 @@ class RestoreTest {
                 small.waitForCallback(small.getEntryNode().getController().getRecovery()::confirmMove);
 
         assertThat(result).as("result of the move").isInstanceOf(Result.Failure.class);
+        assertThat(result.toString()).contains("has seen a later state of switch-1");
+        assertThat(small.readPlan().outdatedNodeIds()).containsExactly("switch-1");
     }
 
     private RecoveryPlan recoverGroups(boolean forced) {

@@ -1,5 +1,6 @@
 package io.callswitch.backup;
 
+import io.callswitch.feed.recovery.TermHistory;
 import com.google.protobuf.UnsafeByteOperations;
 import io.callswitch.backup.proto.BackupOrigin;
 import io.callswitch.backup.proto.BackupState;
@@ -51,11 +52,10 @@ public final class BackupWriter {
         adoptOrigin(bounds.getOrigin());
         rejectEarlierGeneration(bounds.getGeneration());
         rejectRollback();
+        rejectExpiredRollback(bounds.getFloorOffset());
         copyEvents(bounds.getFloorOffset(), bounds.getEndOffset(), progressListener);
         for (int attempt = 0; attempt < MAX_STATE_ATTEMPTS; attempt++) {
-            BackupState state =
-                    Messages.parseMessage(BackupState.parser(), UnsafeByteOperations.unsafeWrap(cluster.readState()));
-            requireSameOrigin(state.getOrigin());
+            BackupState state = readClusterState();
             long startOffset = BackupDirectory.getStartOffset(state);
             FeedSnapshot feed = state.getFeed();
             copyEvents(startOffset, feed.getEndOffset(), progressListener);
@@ -128,11 +128,31 @@ public final class BackupWriter {
                             && !BackupDirectory.toBatch(current)
                                     .sliceThrough(offset)
                                     .equals(stored.sliceAfter(offset - 1))) {
-                        throw new BackupException(
-                                "The cluster does not have the backup's event at offset " + offset
-                                        + ", so its disks were rolled back. Run callswitch recover --force, and use a new directory.");
+                        throw createRollbackError(offset);
                     }
                 });
+    }
+
+    /** Once the backup's last event has expired, only the feed's terms show a rollback. */
+    private void rejectExpiredRollback(long floorOffset) {
+        if (!directory.disk().exists(BackupDirectory.STATE_NAME)) {
+            return;
+        }
+        FeedSnapshot stored = directory.readLastRecord(BackupDirectory.STATE_NAME, BackupState.parser()).getFeed();
+        if (floorOffset >= stored.getEndOffset() && TermHistory.isRolledBack(stored, readClusterState().getFeed())) {
+            throw createRollbackError(stored.getEndOffset());
+        }
+    }
+
+    private static BackupException createRollbackError(long offset) {
+        return new BackupException("The cluster does not have the backup's event at offset " + offset
+                + ", so its disks were rolled back. Run callswitch recover --force, and use a new directory.");
+    }
+
+    private BackupState readClusterState() {
+        BackupState state = Messages.parseMessage(BackupState.parser(), UnsafeByteOperations.unsafeWrap(cluster.readState()));
+        requireSameOrigin(state.getOrigin());
+        return state;
     }
 
     /** Copies the events in the range that no file holds, except for those that expire first. */

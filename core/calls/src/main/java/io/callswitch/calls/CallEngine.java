@@ -165,15 +165,32 @@ public final class CallEngine {
         return transition.build();
     }
 
+    /** Like {@link #endAfterDataLoss}, but hangs up only the legs that match {@code isLost}, and leaves the call open. */
+    public static Transition endLegsAfterDataLoss(
+            WireCall call, Predicate<WireLeg> isLost, ToLongFunction<WireLeg> getLastLiveMicros, CallContext context) {
+        var transition = new TransitionBuilder(context);
+        CallEditor editor = transition.editCall(call);
+        estimateReleaseTime(editor, isLost, getLastLiveMicros);
+        for (WireLeg leg : Calls.filterLegs(call.getLegs(), isLost)) {
+            Hangups.releaseLeg(editor, leg, HangupCause.NETWORK_OUT_OF_ORDER, Reason.DATA_LOSS);
+        }
+        return transition.build();
+    }
+
     private static void releaseLostLegs(
             CallEditor editor, Predicate<WireLeg> isLost, ToLongFunction<WireLeg> getLastLiveMicros, Reason reason) {
+        estimateReleaseTime(editor, isLost, getLastLiveMicros);
+        Hangups.releaseLegs(editor, isLost, HangupCause.NETWORK_OUT_OF_ORDER, reason);
+    }
+
+    private static void estimateReleaseTime(
+            CallEditor editor, Predicate<WireLeg> isLost, ToLongFunction<WireLeg> getLastLiveMicros) {
         editor.getCall().getLegs().stream()
                 .filter(isLost)
                 .mapToLong(leg -> Math.max(getLastLiveMicros.applyAsLong(leg), leg.getLastActivityMicros()))
                 .max()
                 .ifPresent(
                         micros -> editor.setReleaseCause(new EndTime(Math.min(micros, editor.getNowMicros()), true)));
-        Hangups.releaseLegs(editor, isLost, HangupCause.NETWORK_OUT_OF_ORDER, reason);
     }
 
     /**

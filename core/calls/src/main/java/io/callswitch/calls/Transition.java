@@ -26,12 +26,12 @@ public record Transition(
     public static final Transition EMPTY =
             new Transition(ByteString.EMPTY, 0, List.of(), List.of(), List.of(), CommandResult.getDefaultInstance());
 
-    /** Returns a transition that only publishes {@code event}. */
-    public static Transition ofEvent(Event event) {
+    /** Returns a transition that only publishes the events of {@code previous}, and then {@code event}. */
+    public static Transition ofEvents(Transition previous, Event event) {
         var block = new WireWriter(event.getSerializedSize());
         block.appendDelimited(event.toByteString());
         return new Transition(
-                block.toByteString(), 1, List.of(), List.of(), List.of(), CommandResult.getDefaultInstance());
+                ByteString.copyFrom(previous.eventBlock.concat(block.toByteString()).toByteArray()), previous.eventCount + 1, List.of(), List.of(), List.of(), CommandResult.getDefaultInstance());
     }
 
     public Transition withChanges(List<ChangedCall> newChanges) {

@@ -1,5 +1,7 @@
 package io.callswitch.feed;
 
+import io.callswitch.replication.proto.StorageReport;
+import io.callswitch.feed.recovery.PublishedEntries;
 import com.google.protobuf.ByteString;
 import io.callswitch.feed.proto.FeedMessage;
 import io.callswitch.feed.proto.Filter;
@@ -45,6 +47,7 @@ public final class FeedReplica implements Feed {
     private final Availability availability;
     private final FeedStateMachine machine;
     private final FeedHealth health;
+    private final PublishedEntries publishedEntries;
     private final ForwardedSubscriptions subscriptions;
 
     /** Creates the replica, which is unavailable and leaves the disk alone until {@link #createStateMachine}. */
@@ -75,6 +78,7 @@ public final class FeedReplica implements Feed {
                 environment, replication, settings, cluster, store, space, forwarder, availability, listeners);
         subscriptions = new ForwardedSubscriptions(
                 environment, settings, cluster, machine::getState, forwarder, store, availability);
+        publishedEntries = new PublishedEntries(replication.getRecovery());
         health = new FeedHealth(machine, store, space, availability);
         health.registerMetrics(environment.metrics());
 
@@ -108,6 +112,11 @@ public final class FeedReplica implements Feed {
     public StateMachine createStateMachine(ReplicatedLog log) {
         machine.attachLog(log);
         return machine;
+    }
+
+    /** Adds the last entry of each shard that this replica holds to {@code report}. */
+    public void reportPublishedEntries(StorageReport.Builder report) {
+        publishedEntries.writeReport(report, machine.getState().getSequencer().listPositions());
     }
 
     /** Returns the conditions that an operator should act on, one line each. */
@@ -242,7 +251,7 @@ public final class FeedReplica implements Feed {
 
     /** Captures the {@code FeedSnapshot} at the end offset. Any thread may encode it. */
     public Supplier<ByteString> captureSnapshot() {
-        return machine.getState().captureSnapshot();
+        return machine.getState().captureSnapshot(environment.network().getFormats().canWriteFormat3());
     }
 
     /** Estimates the time of the last expired event from its age, for an {@link ExpiredTime} that is not complete. */
@@ -273,7 +282,7 @@ public final class FeedReplica implements Feed {
             }
             case SPACE_LIMIT -> {
                 if (message.getGeneration() == getOffsets().getGeneration().number()) {
-                    space.handleLimit(message.getSpaceLimit(), getOffsets().toStored(getEndOffset()));
+                    space.handleLimit(message.getSpaceLimit(), getOffsets().toStored(getFloorOffset()), getOffsets().toStored(getEndOffset()), machine.getLeader() != null);
                 }
             }
             case CONTENT_NOT_SET -> {}

@@ -91,12 +91,18 @@ final class FeedSpace {
     }
 
     /** The leader's floor tells a restarted replica what it must hold, and an exhausted one, which appends no entry, what it may delete. */
-    void handleLimit(SpaceLimit limit, long storedEndOffset) {
+    void handleLimit(SpaceLimit limit, long appliedFloorOffset, long storedEndOffset, boolean isLeader) {
         majorityDiskBytes = limit.getMajorityDiskBytes();
-        store.requireEventsAfter(limit.getFloorOffset());
         if (budget.isExhausted()) {
+            // Segments that wait for a copy of earlier events cannot be deleted, and this disk has no space for that copy.
             store.removeThrough(Math.min(limit.getFloorOffset(), storedEndOffset));
+            return;
         }
+        if (!isLeader && !budget.isLow()) {
+            // The leader commits its own floor. That of another replica may have passed it while the disk was exhausted.
+            store.lowerFloor(Math.max(limit.getFloorOffset(), appliedFloorOffset));
+        }
+        store.requireEventsAfter(limit.getFloorOffset());
     }
 
     private void sendReportIfDue(ReplicatedLog log, boolean unavailable) {

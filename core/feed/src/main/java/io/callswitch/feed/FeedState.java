@@ -1,5 +1,7 @@
 package io.callswitch.feed;
 
+import io.callswitch.feed.recovery.TermHistory;
+import io.callswitch.feed.proto.SequencerState.ShardPosition;
 import com.google.protobuf.ByteString;
 import io.callswitch.feed.codec.ReleasedEvents;
 import io.callswitch.feed.codec.WireFeedEntry;
@@ -31,6 +33,7 @@ final class FeedState {
     private final Sequencer sequencer;
     private final SubscriptionTable subscriptionTable;
     private final Timeline timeline;
+    private final TermHistory terms;
     private final Map<String, Long> batchCountsByNode = new TreeMap<>();
     private OffsetMap offsets;
     private long endOffset;
@@ -45,6 +48,7 @@ final class FeedState {
         subscriptionTable = new SubscriptionTable(snapshot, listener);
         timeline = new Timeline(snapshot.getTimeSamplesList());
         snapshot.getBatchCountsList().forEach(count -> batchCountsByNode.put(count.getNodeId(), count.getCount()));
+        terms = new TermHistory(snapshot);
         offsets = new OffsetMap(snapshot.getOffsetHistory());
         endOffset = snapshot.getEndOffset();
         floorOffset = snapshot.getFloorOffset();
@@ -63,7 +67,7 @@ final class FeedState {
         return snapshot;
     }
 
-    Supplier<ByteString> captureSnapshot() {
+    Supplier<ByteString> captureSnapshot(boolean writesFormat3) {
         var builder = FeedSnapshot.newBuilder()
                 .setFormatVersion(FORMAT_VERSION)
                 .setEndOffset(endOffset)
@@ -71,10 +75,19 @@ final class FeedState {
                 .setSequencer(sequencer.captureState())
                 .setOffsetHistory(offsets.history())
                 .addAllTimeSamples(timeline.getSamples());
+        if (writesFormat3) {
+            terms.writeState(builder);
+        } else {
+            builder.getSequencerBuilder().getShardsBuilderList().forEach(ShardPosition.Builder::clearLastTerm);
+        }
         subscriptionTable.writeState(builder);
         batchCountsByNode.forEach((nodeId, count) -> builder.addBatchCounts(
                 FeedSnapshot.BatchCount.newBuilder().setNodeId(nodeId).setCount(count)));
         return builder.build()::toByteString;
+    }
+
+    void recordTerm(long term, long timeMicros) {
+        terms.recordEntry(term, endOffset, timeMicros);
     }
 
     Sequencer getSequencer() {

@@ -125,6 +125,7 @@ final class FeedStateMachine implements StateMachine {
         PublicationReader publication = entry.readPublication(
                 leader == null ? null : leader.getProposer().takePlainEvents(index));
         state.setClock(entry.getTimeMicros());
+        state.recordTerm(term, entry.getTimeMicros());
         if (state.applyOffsetBase(term, recoverySteps)) {
             state.getSequencer().startGeneration();
             discardSupersededEvents();
@@ -186,7 +187,7 @@ final class FeedStateMachine implements StateMachine {
         capturedOffset = state.getOffsets().toStored(state.getEndOffset());
         capturedMicros = environment.scheduler().getMonotonicMicros();
         store.syncThrough(capturedOffset);
-        return state.captureSnapshot();
+        return state.captureSnapshot(environment.network().getFormats().canWriteFormat3());
     }
 
     @Override

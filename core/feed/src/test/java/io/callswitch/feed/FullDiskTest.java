@@ -80,6 +80,35 @@ class FullDiskTest {
         cluster.assertRetainedEvents(fullNodeId);
     }
 
+    @ParameterizedTest
+    @CsvSource({"false", "true"})
+    void replicaThatDeletedPastTheCommittedFloorServesAgain(boolean restarts) {
+        publishCalls(3000);
+        nodeIds.forEach(nodeId -> setFreeBytes(nodeId, 100 * RESERVE_BYTES));
+        SimulatedDisk disk = cluster.getMachine("gateway-4").getDisk();
+        setFreeBytes("gateway-4", RESERVE_BYTES / 4);
+        nodeIds.subList(0, 3).forEach(nodeId -> cluster.getMachine(nodeId).crash());
+        long usedBytes = disk.getUsedBytes();
+        cluster.view.setValue(ClusterSetting.MAX_EVENT_STORAGE, (long) cluster.getMetric("gateway-4", "feed_stored_bytes") * 3 / 4);
+        cluster.simulation.runFor(5_000_000);
+        assertThat(disk.getUsedBytes()).isLessThan(usedBytes);
+        cluster.view.setValue(ClusterSetting.MAX_EVENT_STORAGE, 1 << 30);
+        setFreeBytes("gateway-4", restarts ? RESERVE_BYTES / 3 : 100 * RESERVE_BYTES);
+        if (restarts) {
+            cluster.getMachine("gateway-4").crash();
+        }
+
+        cluster.nodes.startNodes();
+        cluster.simulation.runFor(10_000_000);
+        if (restarts) {
+            cluster.view.setValue(ClusterSetting.EVENT_RETENTION, 1_000_000);
+            cluster.simulation.runFor(10_000_000);
+        }
+
+        assertThat(cluster.getFeed("gateway-4").isAvailable()).isTrue();
+        cluster.assertRetainedEvents("gateway-4");
+    }
+
     private void setFreeBytes(String nodeId, long freeBytes) {
         SimulatedDisk disk = cluster.getMachine(nodeId).getDisk();
         disk.setTotalBytes(DISK_BYTES);

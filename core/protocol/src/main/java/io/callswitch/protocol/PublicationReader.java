@@ -1,5 +1,6 @@
 package io.callswitch.protocol;
 
+import io.callswitch.protocol.proto.Event;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.callswitch.protocol.proto.Publication;
@@ -18,6 +19,8 @@ public final class PublicationReader {
     static final int REMOTE_SOURCE_FLAG = 1;
     static final int GAP_FLAG = 2;
     static final int FLAG_BITS = 2;
+
+    private static final int EPOCH_TAG = Event.EPOCH_FIELD_NUMBER << 3;
 
     private final byte[] array;
     private final int fieldsEnd;
@@ -86,6 +89,19 @@ public final class PublicationReader {
 
     public long getIndex() {
         return index;
+    }
+
+    /** Returns the entry's term, which is the epoch of its events, or 0 for a gap or a probe. */
+    public long readTerm() {
+        if (gap != null || eventsStart == eventsEnd) {
+            return 0;
+        }
+        int position = Wire.skipVarint(eventArray, eventsStart);
+        int end = position + (int) Wire.readVarint(eventArray, eventsStart);
+        while (position < end && Wire.readVarint(eventArray, position) != EPOCH_TAG) {
+            position = Wire.skipField(eventArray, position);
+        }
+        return position < end ? Wire.readVarint(eventArray, position + 1) : 0;
     }
 
     /** Returns whether the entry only asks for the shard's progress. */

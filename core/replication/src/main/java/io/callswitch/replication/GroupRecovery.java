@@ -1,5 +1,7 @@
 package io.callswitch.replication;
 
+import java.util.function.Consumer;
+import com.google.protobuf.ByteString;
 import io.callswitch.replication.proto.GroupSeed;
 import io.callswitch.replication.proto.RecoveryCause;
 import io.callswitch.replication.proto.Reservation;
@@ -10,6 +12,10 @@ import java.util.List;
 public interface GroupRecovery {
     /** Describes each stored replica, including those that a recovery has closed. */
     StorageReport inspectStorage();
+
+    /** Passes the snapshot of a closed replica, if it has one, and each later payload. Stops early if the log is compacted. */
+    void readStoredLog(
+            int groupId, Consumer<ByteString> snapshotConsumer, Consumer<ByteString> payloadConsumer, Runnable callback);
 
     /** Returns the generation of the latest recovery of any group, or 0. */
     int getLatestGeneration();

@@ -58,6 +58,7 @@ class RecoverCommandTest {
             assertThat(runCommand("recover", "--force").errors()).contains("Nothing was changed", "--force");
             assertThat(runCommand("drain", "switch-3").status()).isZero();
             assertThat(runCommand("recover").status()).isZero();
+            assertThat(runCommand("recover", "--yes", "--plan", "abc").status()).isEqualTo(1);
         }
     }
 

@@ -32,12 +32,15 @@ import org.slf4j.LoggerFactory;
 /** Plans and starts recoveries. It needs no leader of any group, since the controller itself may be the lost one. */
 public final class ClusterRecovery {
     private static final Logger LOG = LoggerFactory.getLogger(ClusterRecovery.class);
+    private static final long FEED_READ_TIMEOUT_MICROS = 3_000_000;
+    private static final long POLL_INTERVAL_MICROS = 100_000;
 
     private final Scheduler scheduler;
     private final GroupRecovery groups;
     private final Replication replication;
     private final Supplier<ControllerState> state;
     private final ReportCollector collector;
+    private Consumer<StorageReport.Builder> feedReporter = _ -> {};
 
     /** What the running recovery asks every node to reserve. */
     private @Nullable Reservation reservation;
@@ -56,6 +59,11 @@ public final class ClusterRecovery {
         this.state = state;
         this.collector = collectorFactory.apply(this::createQuery);
         collector.setAdditionalNodeIds(groups::listReachablePeerIds);
+    }
+
+    /** Sets the function with which the node's replica of the feed completes each report. */
+    public void setFeedReporter(Consumer<StorageReport.Builder> reporter) {
+        feedReporter = reporter;
     }
 
     /** Returns the lowest version that the controller's state may have in the generation of {@code log}. */
@@ -115,7 +123,8 @@ public final class ClusterRecovery {
         collectReports(members -> {
             Map<String, NodeReport> reports = members.reports();
             List<String> copiedNodeIds = RecoveryPlanner.findNodeIds(reports, StorageReport::getUnconfirmedCopy);
-            List<String> outdatedNodeIds = RecoveryPlanner.findNodeIds(reports, StorageReport::getOutdatedCopy);
+            List<String> outdatedNodeIds = members.createPlan(/* forced= */ false).outdatedNodeIds();
+            List<String> readingNodeIds = RecoveryPlanner.findNodeIds(reports, StorageReport::getReadingFeed);
             List<String> unresponsiveNodeIds = RecoveryPlanner.findUnresponsiveNodeIds(members.topology(), reports);
             if (members.blocker() != null) {
                 callback.accept(Result.ofError(ErrorCode.INVALID_STATE, members.blocker()));
@@ -130,6 +139,10 @@ public final class ClusterRecovery {
                                 ErrorCode.INVALID_STATE,
                                 String.join(", ", unresponsiveNodeIds)
                                         + " did not answer, and may have seen a later state of a copy; start every node first"));
+            } else if (!readingNodeIds.isEmpty()) {
+                callback.accept(Result.ofError(
+                        ErrorCode.UNAVAILABLE,
+                        String.join(", ", readingNodeIds) + " did not finish reading the feed's log; repeat the request"));
             } else if (!movedStorageIds.isEmpty()) {
                 callback.accept(Result.ofError(ErrorCode.UNAVAILABLE, "another move is being confirmed"));
             } else {
@@ -178,9 +191,10 @@ public final class ClusterRecovery {
     }
 
     private StorageReport createStorageReport() {
-        return groups.inspectStorage().toBuilder()
-                .setTopology(state.get().getTopology().toByteString())
-                .build();
+        StorageReport.Builder report = groups.inspectStorage().toBuilder()
+                .setTopology(state.get().getTopology().toByteString());
+        feedReporter.accept(report);
+        return report.build();
     }
 
     /** Two majorities intersect, so two concurrent recoveries never use one generation with different seeds. */
@@ -224,7 +238,19 @@ public final class ClusterRecovery {
     }
 
     private void collectReports(Consumer<MemberReports> callback) {
-        collector.collectReports(answers -> callback.accept(MemberReports.selectNewest(state.get(), answers)));
+        collectCompleteReports(scheduler.getMonotonicMicros() + FEED_READ_TIMEOUT_MICROS, callback);
+    }
+
+    private void collectCompleteReports(long deadlineMicros, Consumer<MemberReports> callback) {
+        collector.collectReports(answers -> {
+            MemberReports members = MemberReports.selectNewest(state.get(), answers);
+            if (RecoveryPlanner.findNodeIds(members.reports(), StorageReport::getReadingFeed).isEmpty()
+                    || scheduler.getMonotonicMicros() >= deadlineMicros) {
+                callback.accept(members);
+            } else {
+                scheduler.schedule(POLL_INTERVAL_MICROS, () -> collectCompleteReports(deadlineMicros, callback));
+            }
+        });
     }
 
     private ControllerMessage.Builder createQuery(long queryId) {

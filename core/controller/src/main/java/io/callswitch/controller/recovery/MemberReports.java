@@ -45,6 +45,6 @@ record MemberReports(
     RecoveryPlan createPlan(boolean forced) {
         return blocker == null
                 ? RecoveryPlanner.createPlan(topology, reports, forced)
-                : new RecoveryPlan(List.of(), List.of(), List.of(blocker));
+                : new RecoveryPlan(List.of(), List.of(), List.of(), List.of(blocker));
     }
 }

@@ -12,9 +12,10 @@ import java.util.List;
  *
  * @param groups the groups that have a majority of lost or copied disks, or all groups if the recovery is forced
  * @param copiedNodeIds the nodes that keep their replicas closed, because their data directories are copies
+ * @param outdatedNodeIds those of {@code copiedNodeIds} of which another node has seen a later state
  * @param warnings what the operator should know or do first
  */
-public record RecoveryPlan(List<LostGroup> groups, List<String> copiedNodeIds, List<String> warnings) {
+public record RecoveryPlan(List<LostGroup> groups, List<String> copiedNodeIds, List<String> outdatedNodeIds, List<String> warnings) {
     /**
      * Returns an id that changes with each recovery, and with the groups, their seeds or the seeds' content. The seed of a
      * group that may be serving does not count.

@@ -1,5 +1,7 @@
 package io.callswitch.controller.recovery;
 
+import java.util.TreeSet;
+import java.util.Set;
 import io.callswitch.controller.Topologies;
 import io.callswitch.controller.proto.GroupPlacement;
 import io.callswitch.controller.proto.NodeReport;
@@ -30,6 +32,7 @@ final class RecoveryPlanner {
     private final boolean forced;
     private final List<String> unresponsiveNodeIds;
     private final Map<String, NodeReport> reports;
+    private final CommitEvidence evidence;
     private final Map<Integer, List<Survivor>> survivorsByGroup = new HashMap<>();
 
     private record Survivor(String nodeId, StoredReplica replica) {}
@@ -39,11 +42,13 @@ final class RecoveryPlanner {
         this.reports = reports;
         this.forced = forced;
         this.unresponsiveNodeIds = findUnresponsiveNodeIds(topology, reports);
+        this.evidence = new CommitEvidence(reports);
+        // After a rollback, one term may have had two leaders, so a forced recovery cannot rely on terms.
         reports.forEach((nodeId, report) -> report.getStorage()
                 .getReplicasList()
                 .forEach(replica -> survivorsByGroup
                         .computeIfAbsent(replica.getGroupId(), _ -> new ArrayList<>())
-                        .add(new Survivor(nodeId, replica))));
+                        .add(new Survivor(nodeId, forced ? replica : evidence.raiseCommitIndex(replica)))));
     }
 
     static RecoveryPlan createPlan(Topology topology, Map<String, NodeReport> reports, boolean forced) {
@@ -54,19 +59,23 @@ final class RecoveryPlanner {
         List<RecoveryPlan.LostGroup> groups = candidates.stream()
                 .flatMap(placement -> planner.planGroup(placement).stream())
                 .toList();
-        List<String> unresponsiveNodeIds = planner.unresponsiveNodeIds;
+        List<String> warnings = new ArrayList<>();
+        if (!candidates.isEmpty() && !planner.unresponsiveNodeIds.isEmpty()) {
+            warnings.add(("%s did not answer. Start every node first, with an empty data directory if its disk is lost."
+                            + " %d groups are left out, because they may still have a majority of their disks;"
+                            + " of a recovered group, whatever an unresponsive node holds is discarded.")
+                    .formatted(String.join(", ", planner.unresponsiveNodeIds), candidates.size() - groups.size()));
+        }
         return new RecoveryPlan(
-                groups,
-                findNodeIds(reports, StorageReport::getUnconfirmedCopy),
-                candidates.isEmpty() || unresponsiveNodeIds.isEmpty()
-                        ? List.of()
-                        : List.of(
-                                ("%s did not answer. Start every node first, with an empty data directory if its disk is lost."
-                                                + " %d groups are left out, because they may still have a majority of their disks;"
-                                                + " of a recovered group, whatever an unresponsive node holds is discarded.")
-                                        .formatted(
-                                                String.join(", ", unresponsiveNodeIds),
-                                                candidates.size() - groups.size())));
+                groups, findNodeIds(reports, StorageReport::getUnconfirmedCopy), planner.findOutdatedNodeIds(), warnings);
+    }
+
+    private List<String> findOutdatedNodeIds() {
+        Set<String> nodeIds = new TreeSet<>(findNodeIds(reports, StorageReport::getOutdatedCopy));
+        for (GroupPlacement placement : topology.getPlacementsList()) {
+            findSeed(placement.getGroupId()).ifPresent(seed -> nodeIds.addAll(evidence.findOutdatedMajority(seed.replica())));
+        }
+        return List.copyOf(nodeIds);
     }
 
     static List<String> findUnresponsiveNodeIds(Topology topology, Map<String, NodeReport> reports) {

@@ -170,7 +170,9 @@ public final class Reconciliation {
     private void addLiveCall(ReconciliationRequest.Builder repair, LiveCall call) {
         CallState state = call.decodeState();
         repair.addLiveCalls(state).putLastEventMicrosByCall(state.getCallId(), call.timeMicros());
-        if (sequencer.getLostSources().isSuperseded(state)) {
+        List<String> movedLegIds = sequencer.getLostSources().findMovedLegIds(state);
+        if (!movedLegIds.isEmpty()) {
+            repair.addMovedLegsBuilder().setCallId(state.getCallId()).addAllLegIds(movedLegIds);
             repair.addSupersededCallIds(state.getCallId());
         }
     }

@@ -49,15 +49,6 @@ final class CallCheckpoints {
         return floor == null ? 1 : floor;
     }
 
-    /**
-     * Returns the checkpoint up to which segments were being deleted when a crash left {@code firstOffset} as the oldest, or
-     * else 0. An earlier checkpoint file indicates that, because checkpoints are deleted last.
-     */
-    long findInterruptedDeletionEnd(long firstOffset) {
-        Long ceiling = sizesByOffset.ceilingKey(firstOffset);
-        return ceiling == null || sizesByOffset.firstKey() >= firstOffset ? 0 : ceiling;
-    }
-
     long getSize(long offset) {
         return sizesByOffset.getOrDefault(offset, 0L);
     }

@@ -1,5 +1,6 @@
 package io.callswitch.feed.segment;
 
+import java.util.regex.Matcher;
 import io.callswitch.feed.proto.SegmentRecord;
 import io.callswitch.feed.recovery.GenerationMarkers;
 import io.callswitch.runtime.Disk;
@@ -16,6 +17,8 @@ final class SegmentDirectory {
     private static final String NEW_SEGMENT_NAME = "segment";
     private static final int NAME_DIGITS = 18;
     private static final Pattern NAME = Pattern.compile("[0-9]{" + NAME_DIGITS + "}\\.segment");
+    private static final String DELETION_MARKER_PREFIX = "deleting-before-";
+    private static final Pattern DELETION_MARKER_NAME = Pattern.compile(DELETION_MARKER_PREFIX + "([0-9]{1,18})");
 
     private final Disk disk;
 
@@ -30,10 +33,23 @@ final class SegmentDirectory {
         checkpoints.open();
         disk.syncDirectory("");
         sync();
-        List<Long> firstOffsets = listSegments();
-        long endOffset = firstOffsets.isEmpty() ? 0 : checkpoints.findInterruptedDeletionEnd(firstOffsets.getFirst());
-        firstOffsets.stream().filter(offset -> offset < endOffset).forEach(this::deleteSegment);
+        for (String name : disk.listDirectory(PATH)) {
+            Matcher marker = DELETION_MARKER_NAME.matcher(name);
+            if (marker.matches()) {
+                deleteBefore(Long.parseLong(marker.group(1)), checkpoints);
+            }
+        }
+    }
+
+    /** Deletes the segments and checkpoints before {@code endOffset}. A marker file tells an interruption from a lost segment. */
+    void deleteBefore(long endOffset, CallCheckpoints checkpoints) {
+        String markerPath = PATH + "/" + DELETION_MARKER_PREFIX + endOffset;
+        disk.openFile(markerPath).close();
+        sync();
+        listSegments().stream().filter(offset -> offset < endOffset).forEach(this::deleteSegment);
         checkpoints.deleteFiles(offset -> offset < endOffset);
+        disk.delete(markerPath);
+        sync();
     }
 
     /** Returns the first offset of each segment, ascending. */

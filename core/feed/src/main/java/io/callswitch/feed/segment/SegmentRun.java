@@ -81,16 +81,11 @@ final class SegmentRun {
         long checkpointOffset = checkpoints.findFloor(Math.min(floorOffset, getLastOffset()) + 1);
         // A repair may have moved the boundary at which the checkpoint was written.
         if (checkpointOffset > getFirstOffset() && findSegment(checkpointOffset).getFirstOffset() == checkpointOffset) {
-            if (getFirstOffset() == 1) {
-                // Recovery recognizes an interrupted deletion by the file at its start.
-                checkpoints.installEmptyIfAbsent(1);
-            }
             while (getFirstOffset() < checkpointOffset) {
                 SealedSegment segment = sealedByFirstOffset.pollFirstEntry().getValue();
                 sealedBytes -= segment.getSize();
-                directory.deleteSegment(segment.getFirstOffset());
             }
-            checkpoints.deleteFiles(offset -> offset < checkpointOffset);
+            directory.deleteBefore(checkpointOffset, checkpoints);
         }
     }
 

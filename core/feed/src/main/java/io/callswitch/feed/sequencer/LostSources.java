@@ -1,5 +1,7 @@
 package io.callswitch.feed.sequencer;
 
+import io.callswitch.protocol.proto.Leg;
+import java.util.List;
 import io.callswitch.calls.Directives;
 import io.callswitch.feed.proto.MovedLeg;
 import io.callswitch.feed.proto.SequencerState;
@@ -33,10 +35,10 @@ public final class LostSources {
                 == Long.MAX_VALUE;
     }
 
-    /** Returns whether a leg of {@code call} has reappeared in a later call, through events that are lost. */
-    public boolean isSuperseded(CallState call) {
+    /** Returns the legs of {@code call} that have reappeared in a later call, through events that are lost. */
+    public List<String> findMovedLegIds(CallState call) {
         return call.getLegsList().stream()
-                .anyMatch(leg -> movedLegVersions.getOrDefault(leg.getLegId(), 0L) > Directives.getVersion(call));
+                .map(Leg::getLegId).filter(legId -> movedLegVersions.getOrDefault(legId, 0L) > Directives.getVersion(call)).toList();
     }
 
     /** Returns whether the call's shard will publish no further event of it. */

@@ -1,5 +1,6 @@
 package io.callswitch.feed.sequencer;
 
+import java.util.List;
 import io.callswitch.feed.EventBatch;
 import io.callswitch.feed.codec.EventHeader;
 import io.callswitch.feed.codec.ReleasedEvents;
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 /** The replicated state that takes each shard's events exactly once and releases them in causal order. */
 public final class Sequencer {
     private final Int2LongMap lastIndexes = new Int2LongLinkedOpenHashMap();
+    private final Int2LongMap lastTerms = new Int2LongLinkedOpenHashMap();
     private final HoldbackQueue holdback;
     private final LostSources lostSources;
     private LossState losses;
@@ -24,6 +26,7 @@ public final class Sequencer {
         lostSources = new LostSources(state);
         losses = state.getLosses();
         state.getShardsList().forEach(shard -> lastIndexes.put(shard.getShard(), shard.getLastIndex()));
+        state.getShardsList().forEach(shard -> lastTerms.put(shard.getShard(), shard.getLastTerm()));
         holdback = new HoldbackQueue(state.getHeldEventsList(), lastIndexes, lostSources);
     }
 
@@ -62,6 +65,7 @@ public final class Sequencer {
             released.addRun(entry.getEventsStart(), entry.getEventsEnd(), entry.getEventCount());
         }
         lastIndexes.put(entry.getShard(), entry.getIndex());
+        lastTerms.put(entry.getShard(), entry.readTerm());
         if (gap != null) {
             truncateShard(gap, released);
             startReconciliation();
@@ -150,10 +154,16 @@ public final class Sequencer {
     public SequencerState captureState() {
         var state = SequencerState.newBuilder().setLosses(losses).addAllHeldEvents(holdback.getHeldEvents());
         lostSources.writeState(state);
-        for (var entry : lastIndexes.int2LongEntrySet()) {
-            state.addShards(
-                    ShardPosition.newBuilder().setShard(entry.getIntKey()).setLastIndex(entry.getLongValue()));
-        }
-        return state.build();
+        return state.addAllShards(listPositions()).build();
+    }
+
+    public List<ShardPosition> listPositions() {
+        return lastIndexes.int2LongEntrySet().stream()
+                .map(entry -> ShardPosition.newBuilder()
+                        .setShard(entry.getIntKey())
+                        .setLastIndex(entry.getLongValue())
+                        .setLastTerm(lastTerms.get(entry.getIntKey()))
+                        .build())
+                .toList();
     }
 }

@@ -223,6 +223,14 @@ public final class EventStore {
         update(log -> log.removeThrough(0), () -> {});
     }
 
+    /** Retains the events after {@code offset} again. Those that are deleted already must then be copied. */
+    public void lowerFloor(long offset) {
+        if (offset < floorOffset) {
+            floorOffset = offset;
+            update(log -> log.removeThrough(offset), () -> {});
+        }
+    }
+
     public void readEvents(long afterOffset, int maxBytes, Consumer<Result<EventBatch>> callback) {
         if (afterOffset < floorOffset) {
             callback.accept(new Result.Failure<>(SegmentLog.describeExpiry(afterOffset, floorOffset)));

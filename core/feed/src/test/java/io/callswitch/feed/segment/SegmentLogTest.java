@@ -383,6 +383,23 @@ class SegmentLogTest {
     }
 
     @Test
+    void keepsTheSegmentsAfterALostOldestOne() {
+        IntStream.range(0, 300).forEach(_ -> script.createCall(0));
+        SegmentLog log = appendScript(openLog());
+        long floorOffset = script.getEvents().size();
+        expireEvents(log, floorOffset);
+        appendUntilCheckpointDue(log);
+        expireEvents(log, floorOffset);
+        log.syncIfReached(script.getEvents().size());
+        disk.delete(listSegmentFiles().getFirst());
+        List<String> intactFiles = listSegmentFiles();
+
+        assertThat(openLog().getLastOffset()).isEqualTo(script.getEvents().size());
+
+        assertThat(listSegmentFiles()).isEqualTo(intactFiles);
+    }
+
+    @Test
     void boundsTheSegmentsThatAReplayOpensAfterALargeCheckpoint() {
         IntStream.range(0, 3000).forEach(_ -> script.createCall(0));
         SegmentLog log = appendScript(openLog());

@@ -1,5 +1,9 @@
 package io.callswitch.replication.recovery;
 
+import java.util.function.Consumer;
+import com.google.protobuf.ByteString;
+import io.callswitch.storage.GroupStore;
+import io.callswitch.storage.proto.LogEntry;
 import io.callswitch.replication.GroupRecovery;
 import io.callswitch.replication.proto.GroupSeed;
 import io.callswitch.replication.proto.RecoveryCause;
@@ -14,6 +18,8 @@ import java.util.List;
 
 /** Implements {@link GroupRecovery} on a node's stored replicas. */
 public final class NodeRecovery implements GroupRecovery {
+    private static final int READ_BYTES = 256 << 10;
+
     private final Storage storage;
     private final RecoveryState state;
     private final ReplicaHost host;
@@ -53,10 +59,35 @@ public final class NodeRecovery implements GroupRecovery {
                         .setSuperseded(superseded)
                         .setCommitIndex(log.getCommitIndex())
                         .setCommitTerm(log.getStore().getTerm(log.getCommitIndex()))
+                        .setLastIndex(log.getLastIndex())
+                        .setLastTerm(log.getLastTerm())
                         .addAllVoters(log.getMembers().getVoters()));
             }
         }
         return report.build();
+    }
+
+    @Override
+    public void readStoredLog(
+            int groupId, Consumer<ByteString> snapshotConsumer, Consumer<ByteString> payloadConsumer, Runnable callback) {
+        GroupStore store = storage.openGroup(groupId);
+        long firstIndex = store.getSnapshotHeader().index() + 1;
+        if (firstIndex == 1) {
+            readPayloads(store, firstIndex, payloadConsumer, callback);
+        } else {
+            store.readSnapshot(snapshotConsumer.andThen(_ -> readPayloads(store, firstIndex, payloadConsumer, callback)));
+        }
+    }
+
+    private static void readPayloads(GroupStore store, long firstIndex, Consumer<ByteString> consumer, Runnable callback) {
+        if (firstIndex > store.getLastIndex() || firstIndex <= store.getSnapshotHeader().index()) {
+            callback.run();
+            return;
+        }
+        store.readEntries(firstIndex, READ_BYTES, entries -> {
+            entries.stream().filter(LogEntry::hasPayload).map(LogEntry::getPayload).forEach(consumer);
+            readPayloads(store, firstIndex + entries.size(), consumer, callback);
+        });
     }
 
     @Override

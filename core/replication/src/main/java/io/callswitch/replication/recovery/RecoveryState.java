@@ -205,6 +205,8 @@ public final class RecoveryState implements ReplicaGate, RecoveryGossip {
     }
 
     private void startGeneration(GroupSeed seed, RaftLog log) {
+        // The feed may have shown more entries to be committed than this replica knew.
+        log.commitThrough(Math.min(seed.getCommitIndex(), log.getLastIndex()));
         LOGGER.warn(
                 "{} continues group {} after index {}, in generation {}",
                 nodeId,

@@ -1,5 +1,6 @@
 package io.callswitch.shard.reconciliation;
 
+import io.callswitch.calls.WireLeg;
 import io.callswitch.calls.CallContext;
 import io.callswitch.calls.CallEngine;
 import io.callswitch.calls.CallReducer;
@@ -147,7 +148,7 @@ public final class ShardReconciler {
                     : active || number > current.lastCallNumber;
             if (request.getSupersededCallIdsList().contains(published.getCallId())
                     || (!continues && request.getEventsLost())) {
-                repairs.add(() -> withdrawCall(published));
+                repairs.add(() -> withdrawCall(published, request));
             } else if (!continues) {
                 repairs.add(
                         () -> endCall(published, request.getLastEventMicrosByCallOrDefault(published.getCallId(), 0)));
@@ -181,14 +182,32 @@ public final class ShardReconciler {
         shard.proposeRepair(
                 Control.newBuilder().setAdoptedCallNumber(call.getNumber()),
                 CallEngine.endAfterDataLoss(
-                        call, leg -> Math.max(lastEventMicros, shard.getLastLiveBeforeRecoveryMicros(leg)), context));
+                        call, leg -> getLastLiveMicros(leg, lastEventMicros), context));
     }
 
-    /** Closes a call with no hangup, because lost events may have ended or moved its legs. */
-    private void withdrawCall(CallState published) {
+    /** Closes a call that cannot end normally, because lost events may have ended or moved its legs. */
+    private void withdrawCall(CallState published, ReconciliationRequest request) {
         shard.countLostCall();
         Event event = CallEngine.createResynchronization(published, /* live= */ false, context);
-        abandonCall(CallIds.parseCallNumber(published.getCallId()), Transition.ofEvent(event));
+        abandonCall(CallIds.parseCallNumber(published.getCallId()), Transition.ofEvents(endRemainingLegs(published, request), event));
+    }
+
+    /** Hangs up the legs that no later call holds, unless the feed has lost events, among which their hangups may be. */
+    private Transition endRemainingLegs(CallState published, ReconciliationRequest request) {
+        long lastEventMicros = request.getLastEventMicrosByCallOrDefault(published.getCallId(), 0);
+        return request.getMovedLegsList().stream()
+                .filter(moved -> !request.getEventsLost() && moved.getCallId().equals(published.getCallId()) && moved.getLegIdsCount() < published.getLegsCount())
+                .findFirst()
+                .map(moved -> CallEngine.endLegsAfterDataLoss(
+                        WireCall.encodeState(published),
+                        leg -> !moved.getLegIdsList().contains(leg.getLegId()),
+                        leg -> getLastLiveMicros(leg, lastEventMicros),
+                        context))
+                .orElse(Transition.EMPTY);
+    }
+
+    private long getLastLiveMicros(WireLeg leg, long lastEventMicros) {
+        return Math.max(lastEventMicros, shard.getLastLiveBeforeRecoveryMicros(leg));
     }
 
     /** Proposes {@code transition}, and with it forgets the call if it is active. */

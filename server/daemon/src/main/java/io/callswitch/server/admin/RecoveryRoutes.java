@@ -58,6 +58,7 @@ public record RecoveryRoutes(Scheduler core, ClusterRecovery recovery) {
             }
             generator.writeEndArray();
             Json.writeStrings(generator, "copied_node_ids", plan.copiedNodeIds());
+            Json.writeStrings(generator, "outdated_node_ids", plan.outdatedNodeIds());
             Json.writeStrings(generator, "consequences", plan.describeConsequences());
             Json.writeStrings(generator, "warnings", plan.warnings());
         });

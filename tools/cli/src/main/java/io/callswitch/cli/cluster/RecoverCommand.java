@@ -66,13 +66,16 @@ public final class RecoverCommand implements Callable<Integer> {
             JsonNode plan =
                     client.sendRequest("GET", PATH + "?force=" + forced, null).join();
             printPlan(plan);
+            String currentPlanId = plan.path("plan_id").asString();
             if (plan.path("groups").isEmpty()) {
+                if (planId != null && !planId.equals(currentPlanId)) {
+                    throw new CommandException("--plan " + planId + " is not the current plan. Nothing was recovered.");
+                }
                 return plan.path("warnings").isEmpty()
                                 && plan.path("copied_node_ids").isEmpty()
                         ? 0
                         : 1;
             }
-            String currentPlanId = plan.path("plan_id").asString();
             if (!confirmed) {
                 output.printProgress("Nothing was changed. To accept this loss: callswitch recover --yes --plan "
                         + currentPlanId + (forced ? " --force" : ""));
@@ -118,7 +121,10 @@ public final class RecoverCommand implements Callable<Integer> {
                     "Each group continues from its seed, the most advanced surviving replica. Later entries are lost:");
             plan.path("consequences").forEach(consequence -> output.printLine("- " + consequence.asString()));
         }
-        if (!plan.path("copied_node_ids").isEmpty()) {
+        if (!plan.path("outdated_node_ids").isEmpty()) {
+            output.printLine("The data directories of " + Output.formatValue(plan.path("outdated_node_ids"))
+                    + " are copies, of which another node has seen a later state.");
+        } else if (!plan.path("copied_node_ids").isEmpty()) {
             output.printLine("The data directories of " + Output.formatValue(plan.path("copied_node_ids"))
                     + " are copies. If no original has run since it was copied, run 'callswitch recover --moved',"
                     + " which loses nothing.");
