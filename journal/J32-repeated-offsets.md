@@ -1,5 +1,9 @@
-# Offsets and ids can repeat (open)
+# Offsets and ids can repeat (partly fixed)
 
 - **Found by:** a review of the journal (a model).
-- **Symptom:** They derive from the clock, so close restores or a clock that is set back can reuse them. See [the earlier work](unique-offsets-and-ids.md).
-- **Open:** No further fix was tried, and no test shows it.
+- **Symptom:** Two restores of one backup, less than a microsecond apart for each retained event, used the same offsets.
+- **Cause:** The restored events got offsets from the clock upward, so they were ahead of the clock from which the next restore starts.
+- **Fix:** A restored feed's first leader waits until the clock has passed them.
+- **Cost:** The first start after `restore` takes 1 s more for each million events.
+- **Test:** `BackupTest.givesNoRestoredEventAnOffsetThatIsAheadOfTheClock`
+- **Open:** `recover` from copies does not wait, since calls would stay down for minutes. A clock that is set back, or a concurrent cluster, can still repeat values: nothing but the clock is shared. A random base would make that unlikely, but [old cursors would get 400 or 410 by chance](unique-offsets-and-ids.md).

@@ -3,5 +3,8 @@
 - **Found by:** a review of the manual (a model).
 - **Symptom:** The cluster serves at once and uses offsets again, so consumers skip events with no error.
 - **Cause:** No node keeps evidence of the later state. Only the consumers do, and an offset does not name the run that assigned it.
-- **Open:** No fix was tried. New offsets after every start of the whole cluster would detect it.
+- **Attempt:** A leader that had not served since its start moved all offsets to a new base, as a recovery does. The lost offset then got 410. But each
+  ordinary restart of all nodes renumbered the retained events, and `RestoreTest.continuesMovedDirectoriesWithTheirCallsAndOffsets` failed. An application that skips
+  repeats by their offsets would handle events twice after a power failure, which is the worse bug, so the change was undone.
+- **Open:** Only the new events may get new offsets. That needs holes in the feed, for every reader and cursor.
 - **Test:** The expected failure `BackupTest.refusesAnOffsetFromBeforeARollbackOfAllDisks`

@@ -8,10 +8,10 @@
 
 **Fix:** A backup fails if any group was recovered after the directory's state.
 
-**Open:** once that last offset has expired, the cluster has nothing that differs from a history with no rollback. That needs a hash of all
-events in the feed's replicated state. The events that the backup then drops are past retention.
+**Second fix:** The feed's snapshot records the offset and time at which each of its last 256 terms began. A rollback restarts every node, so it begins a term
+below the backup's end, or replaces the backup's last term. A backup whose last offset has expired compares these records (`TermHistory`).
 
 **Cost:** Every recovery needs a new backup directory.
 
-**Test:** `BackupTest.refusesADirectoryFromBeforeARecoveryOfShards`, and the expected failure
+**Test:** `BackupTest.refusesADirectoryFromBeforeARecoveryOfShards`, and
 `refusesADirectoryFromBeforeARollbackWhoseOffsetsHaveExpired`.

@@ -14,6 +14,7 @@ one. `--moved` needs an answer from every node.
 
 **Test:** `RestoreTest.refusesMoveOfOutdatedCopiesAfterRestarts` and `PartialStartTest.detectsOldDiskThatHasOvertakenItsOnlyWitness`.
 
-**Open:** in one of two runs of the reproduction, the first `--moved` was accepted. The simulation shows one way: a witnessed position is saved only
-with the node's next batch, so one that arrives after the last batch of an idle node is in no copy. The same follows if it arrives after the copy.
-Comparing each shard's log with what the feed has taken from it would cover both; that was not tried. The expected failure is `RestoreTest.refusesMoveOfASwitchCopyThatLacksTheLastEventsOfTheFeed`.
+**Second cause:** A witnessed position is saved only with the node's next batch, so the last one of an idle node is in no copy. Each node now reads its
+closed replica of the feed and reports the last entry of each shard. `--moved` waits for these reports, and is refused if the copies that lack such an
+entry are a majority of their shard. The plan lists them as `outdated_node_ids`, and `recover` then no longer suggests `--moved`.
+The test is `RestoreTest.refusesMoveOfASwitchCopyThatLacksTheLastEventsOfTheFeed`.

@@ -534,7 +534,8 @@ class BackupTest {
 
         cluster.simulation.runUntil(() -> getFeed().getFloorOffset() > endOffset, 30 * SECOND);
 
-        assertThat(getFeed().getEndOffset()).isLessThan(cluster.getNode("gateway-1").getReplication().getClusterTimeMicros());
+        assertThat(getFeed().getEndOffset())
+                .isLessThan(cluster.getNode("gateway-1").getReplication().getClusterTimeMicros());
     }
 
     /** Returns the conference id. */

@@ -1,11 +1,5 @@
 package io.callswitch.assembly;
 
-import io.callswitch.testkit.MessageInterceptor;
-import io.callswitch.protocol.proto.PublicationMessage;
-import java.util.stream.Stream;
-import java.util.function.BinaryOperator;
-import java.util.function.Function;
-import java.util.Objects;
 import static io.callswitch.assembly.TestCluster.SECOND;
 import static io.callswitch.assembly.TestCluster.getErrorCode;
 import static io.callswitch.assembly.TestCluster.getValue;
@@ -29,18 +23,24 @@ import io.callswitch.protocol.proto.Command;
 import io.callswitch.protocol.proto.CommandResult;
 import io.callswitch.protocol.proto.Event;
 import io.callswitch.protocol.proto.EventType;
+import io.callswitch.protocol.proto.PublicationMessage;
 import io.callswitch.protocol.proto.Role;
 import io.callswitch.protocol.proto.Scope;
 import io.callswitch.protocol.proto.TokenRecord;
 import io.callswitch.replication.ReplicatedLog;
 import io.callswitch.replication.ReplicationSettings;
+import io.callswitch.testkit.MessageInterceptor;
 import io.callswitch.testkit.SimulatedDisk;
 import io.callswitch.testkit.Simulation;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.UUID;
+import java.util.function.BinaryOperator;
+import java.util.function.Function;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -205,7 +205,10 @@ class RecoveryTest {
         var commands = new TestTraffic(large);
         Function<CommandResult, List<String>> listVoters = call -> {
             int shard = CallIds.parseShard(call.getCallId());
-            return Objects.requireNonNull(large.getNode(large.getOwnerId(shard)).getReplication().getLog(shard)).getDesiredVoterIds();
+            return Objects.requireNonNull(large.getNode(large.getOwnerId(shard))
+                            .getReplication()
+                            .getLog(shard))
+                    .getDesiredVoterIds();
         };
         CommandResult lostCall = commands.createCall();
         List<String> lostNodeIds = listVoters.apply(lostCall);
@@ -215,21 +218,29 @@ class RecoveryTest {
                 .toList();
         BinaryOperator<CommandResult> joinCalls = (target, other) -> getValue(large.sendCommand(
                 target.getCallId(),
-                commands.createCommand(Command.Type.CONFERENCE).setOtherCallId(other.getCallId()).build()));
+                commands.createCommand(Command.Type.CONFERENCE)
+                        .setOtherCallId(other.getCallId())
+                        .build()));
         large.simulation.runFor(5 * SECOND);
         CommandResult ancestor = getValue(large.sendCommand(
                 calls.get(0).getCallId(),
-                commands.createCommand(Command.Type.BRIDGE).setOtherCallId(calls.get(1).getCallId()).build()));
+                commands.createCommand(Command.Type.BRIDGE)
+                        .setOtherCallId(calls.get(1).getCallId())
+                        .build()));
         large.simulation.runFor(SECOND);
         MessageInterceptor publicationBlocker = envelope -> !(envelope.message() instanceof PublicationMessage);
         large.simulation.getNetwork().addInterceptor(publicationBlocker);
         CommandResult lostJoin = joinCalls.apply(lostCall, ancestor);
         getValue(large.sendCommand(
                 lostJoin.getCallId(),
-                commands.createCommand(Command.Type.HANGUP).setLegId(calls.get(0).getLegId()).build()));
+                commands.createCommand(Command.Type.HANGUP)
+                        .setLegId(calls.get(0).getLegId())
+                        .build()));
         CommandResult descendant = getValue(large.sendCommand(
                 calls.get(2).getCallId(),
-                commands.createCommand(Command.Type.CONFERENCE).setOtherCallId(lostJoin.getCallId()).build()));
+                commands.createCommand(Command.Type.CONFERENCE)
+                        .setOtherCallId(lostJoin.getCallId())
+                        .build()));
         assertThat(listVoters.apply(lostJoin)).isEqualTo(lostNodeIds);
         assertThat(listVoters.apply(descendant)).isNotEqualTo(lostNodeIds);
         large.simulation.runFor(SECOND);
@@ -242,7 +253,8 @@ class RecoveryTest {
         assertThat(large.readFeed("gateway-1"))
                 .filteredOn(Event::hasBill)
                 .extracting(Event::getLegId)
-                .containsOnlyOnceElementsOf(calls.stream().map(CommandResult::getLegId).toList());
+                .containsOnlyOnceElementsOf(
+                        calls.stream().map(CommandResult::getLegId).toList());
     }
 
     @Test

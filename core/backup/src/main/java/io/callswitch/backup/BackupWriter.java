@@ -1,12 +1,12 @@
 package io.callswitch.backup;
 
-import io.callswitch.feed.recovery.TermHistory;
 import com.google.protobuf.UnsafeByteOperations;
 import io.callswitch.backup.proto.BackupOrigin;
 import io.callswitch.backup.proto.BackupState;
 import io.callswitch.backup.proto.EventChunk;
 import io.callswitch.feed.EventBatch;
 import io.callswitch.feed.proto.FeedSnapshot;
+import io.callswitch.feed.recovery.TermHistory;
 import io.callswitch.runtime.Disk;
 import io.callswitch.runtime.DiskFile;
 import io.callswitch.runtime.Messages;
@@ -138,8 +138,11 @@ public final class BackupWriter {
         if (!directory.disk().exists(BackupDirectory.STATE_NAME)) {
             return;
         }
-        FeedSnapshot stored = directory.readLastRecord(BackupDirectory.STATE_NAME, BackupState.parser()).getFeed();
-        if (floorOffset >= stored.getEndOffset() && TermHistory.isRolledBack(stored, readClusterState().getFeed())) {
+        FeedSnapshot stored = directory
+                .readLastRecord(BackupDirectory.STATE_NAME, BackupState.parser())
+                .getFeed();
+        if (floorOffset >= stored.getEndOffset()
+                && TermHistory.isRolledBack(stored, readClusterState().getFeed())) {
             throw createRollbackError(stored.getEndOffset());
         }
     }
@@ -150,7 +153,8 @@ public final class BackupWriter {
     }
 
     private BackupState readClusterState() {
-        BackupState state = Messages.parseMessage(BackupState.parser(), UnsafeByteOperations.unsafeWrap(cluster.readState()));
+        BackupState state =
+                Messages.parseMessage(BackupState.parser(), UnsafeByteOperations.unsafeWrap(cluster.readState()));
         requireSameOrigin(state.getOrigin());
         return state;
     }

@@ -31,7 +31,13 @@ public record Transition(
         var block = new WireWriter(event.getSerializedSize());
         block.appendDelimited(event.toByteString());
         return new Transition(
-                ByteString.copyFrom(previous.eventBlock.concat(block.toByteString()).toByteArray()), previous.eventCount + 1, List.of(), List.of(), List.of(), CommandResult.getDefaultInstance());
+                ByteString.copyFrom(
+                        previous.eventBlock.concat(block.toByteString()).toByteArray()),
+                previous.eventCount + 1,
+                List.of(),
+                List.of(),
+                List.of(),
+                CommandResult.getDefaultInstance());
     }
 
     public Transition withChanges(List<ChangedCall> newChanges) {

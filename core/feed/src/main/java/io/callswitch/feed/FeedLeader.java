@@ -45,13 +45,15 @@ final class FeedLeader {
         this.store = store;
         this.space = space;
         intake = new PublicationIntake(environment, state.getSequencer(), settings.maxHoldbackBytes());
+        long firstEntryMicros = environment.scheduler().getMonotonicMicros()
+                + state.getOffsets().getBaseDelayMicros(state.getEndOffset() - state.getFloorOffset());
         proposer = new EntryProposer(
                 environment.scheduler(),
                 log,
                 state.getClockOffsetMicros(),
                 settings,
                 compressors,
-                store::canAcceptEvents);
+                () -> store.canAcceptEvents() && environment.scheduler().getMonotonicMicros() >= firstEntryMicros);
         reconciliation = new Reconciliation(
                 environment, replication, state.getSequencer(), store, proposer, cluster::getShardCount);
         if (state.getOffsets().needsBase(log.getTerm())) {

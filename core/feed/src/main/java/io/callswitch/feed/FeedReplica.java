@@ -1,13 +1,12 @@
 package io.callswitch.feed;
 
-import io.callswitch.replication.proto.StorageReport;
-import io.callswitch.feed.recovery.PublishedEntries;
 import com.google.protobuf.ByteString;
 import io.callswitch.feed.proto.FeedMessage;
 import io.callswitch.feed.proto.Filter;
 import io.callswitch.feed.proto.OperationBatch;
 import io.callswitch.feed.proto.SegmentLineage;
 import io.callswitch.feed.recovery.OffsetMap;
+import io.callswitch.feed.recovery.PublishedEntries;
 import io.callswitch.feed.segment.SegmentLog;
 import io.callswitch.feed.sequencer.PublicationIntake;
 import io.callswitch.feed.store.EventCopier;
@@ -22,6 +21,7 @@ import io.callswitch.protocol.proto.Role;
 import io.callswitch.replication.ReplicatedLog;
 import io.callswitch.replication.Replication;
 import io.callswitch.replication.StateMachine;
+import io.callswitch.replication.proto.StorageReport;
 import io.callswitch.runtime.Channel;
 import io.callswitch.runtime.DiskBudget;
 import io.callswitch.runtime.Environment;
@@ -251,7 +251,8 @@ public final class FeedReplica implements Feed {
 
     /** Captures the {@code FeedSnapshot} at the end offset. Any thread may encode it. */
     public Supplier<ByteString> captureSnapshot() {
-        return machine.getState().captureSnapshot(environment.network().getFormats().canWriteFormat3());
+        return machine.getState()
+                .captureSnapshot(environment.network().getFormats().canWriteFormat3());
     }
 
     /** Estimates the time of the last expired event from its age, for an {@link ExpiredTime} that is not complete. */
@@ -282,7 +283,11 @@ public final class FeedReplica implements Feed {
             }
             case SPACE_LIMIT -> {
                 if (message.getGeneration() == getOffsets().getGeneration().number()) {
-                    space.handleLimit(message.getSpaceLimit(), getOffsets().toStored(getFloorOffset()), getOffsets().toStored(getEndOffset()), machine.getLeader() != null);
+                    space.handleLimit(
+                            message.getSpaceLimit(),
+                            getOffsets().toStored(getFloorOffset()),
+                            getOffsets().toStored(getEndOffset()),
+                            machine.getLeader() != null);
                 }
             }
             case CONTENT_NOT_SET -> {}

@@ -94,12 +94,14 @@ final class FeedSpace {
     void handleLimit(SpaceLimit limit, long appliedFloorOffset, long storedEndOffset, boolean isLeader) {
         majorityDiskBytes = limit.getMajorityDiskBytes();
         if (budget.isExhausted()) {
-            // Segments that wait for a copy of earlier events cannot be deleted, and this disk has no space for that copy.
+            // Segments that wait for a copy of earlier events cannot be deleted, and this disk has no space for that
+            // copy.
             store.removeThrough(Math.min(limit.getFloorOffset(), storedEndOffset));
             return;
         }
         if (!isLeader && !budget.isLow()) {
-            // The leader commits its own floor. That of another replica may have passed it while the disk was exhausted.
+            // The leader commits its own floor. That of another replica may have passed it while the disk was
+            // exhausted.
             store.lowerFloor(Math.max(limit.getFloorOffset(), appliedFloorOffset));
         }
         store.requireEventsAfter(limit.getFloorOffset());

@@ -1,7 +1,5 @@
 package io.callswitch.feed;
 
-import io.callswitch.feed.recovery.TermHistory;
-import io.callswitch.feed.proto.SequencerState.ShardPosition;
 import com.google.protobuf.ByteString;
 import io.callswitch.feed.codec.ReleasedEvents;
 import io.callswitch.feed.codec.WireFeedEntry;
@@ -9,8 +7,10 @@ import io.callswitch.feed.proto.FeedSnapshot;
 import io.callswitch.feed.proto.Operation;
 import io.callswitch.feed.proto.OperationBatch;
 import io.callswitch.feed.proto.RecoveryStep;
+import io.callswitch.feed.proto.SequencerState.ShardPosition;
 import io.callswitch.feed.proto.SubscriptionState;
 import io.callswitch.feed.recovery.OffsetMap;
+import io.callswitch.feed.recovery.TermHistory;
 import io.callswitch.feed.sequencer.Sequencer;
 import io.callswitch.feed.subscription.SubscriptionTable;
 import io.callswitch.feed.subscription.SubscriptionViews;

@@ -1,8 +1,8 @@
 package io.callswitch.protocol;
 
-import io.callswitch.protocol.proto.Event;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import io.callswitch.protocol.proto.Event;
 import io.callswitch.protocol.proto.Publication;
 import io.callswitch.protocol.proto.Truncation;
 import io.callswitch.protocol.wire.Wire;

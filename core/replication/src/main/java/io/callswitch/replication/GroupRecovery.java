@@ -1,12 +1,12 @@
 package io.callswitch.replication;
 
-import java.util.function.Consumer;
 import com.google.protobuf.ByteString;
 import io.callswitch.replication.proto.GroupSeed;
 import io.callswitch.replication.proto.RecoveryCause;
 import io.callswitch.replication.proto.Reservation;
 import io.callswitch.replication.proto.StorageReport;
 import java.util.List;
+import java.util.function.Consumer;
 
 /** One node's part in recovering groups whose majority of disks is lost or restored. */
 public interface GroupRecovery {
@@ -15,7 +15,10 @@ public interface GroupRecovery {
 
     /** Passes the snapshot of a closed replica, if it has one, and each later payload. Stops early if the log is compacted. */
     void readStoredLog(
-            int groupId, Consumer<ByteString> snapshotConsumer, Consumer<ByteString> payloadConsumer, Runnable callback);
+            int groupId,
+            Consumer<ByteString> snapshotConsumer,
+            Consumer<ByteString> payloadConsumer,
+            Runnable callback);
 
     /** Returns the generation of the latest recovery of any group, or 0. */
     int getLatestGeneration();

@@ -123,7 +123,8 @@ public final class ClusterRecovery {
         collectReports(members -> {
             Map<String, NodeReport> reports = members.reports();
             List<String> copiedNodeIds = RecoveryPlanner.findNodeIds(reports, StorageReport::getUnconfirmedCopy);
-            List<String> outdatedNodeIds = members.createPlan(/* forced= */ false).outdatedNodeIds();
+            List<String> outdatedNodeIds =
+                    members.createPlan(/* forced= */ false).outdatedNodeIds();
             List<String> readingNodeIds = RecoveryPlanner.findNodeIds(reports, StorageReport::getReadingFeed);
             List<String> unresponsiveNodeIds = RecoveryPlanner.findUnresponsiveNodeIds(members.topology(), reports);
             if (members.blocker() != null) {
@@ -142,7 +143,8 @@ public final class ClusterRecovery {
             } else if (!readingNodeIds.isEmpty()) {
                 callback.accept(Result.ofError(
                         ErrorCode.UNAVAILABLE,
-                        String.join(", ", readingNodeIds) + " did not finish reading the feed's log; repeat the request"));
+                        String.join(", ", readingNodeIds)
+                                + " did not finish reading the feed's log; repeat the request"));
             } else if (!movedStorageIds.isEmpty()) {
                 callback.accept(Result.ofError(ErrorCode.UNAVAILABLE, "another move is being confirmed"));
             } else {
@@ -244,7 +246,8 @@ public final class ClusterRecovery {
     private void collectCompleteReports(long deadlineMicros, Consumer<MemberReports> callback) {
         collector.collectReports(answers -> {
             MemberReports members = MemberReports.selectNewest(state.get(), answers);
-            if (RecoveryPlanner.findNodeIds(members.reports(), StorageReport::getReadingFeed).isEmpty()
+            if (RecoveryPlanner.findNodeIds(members.reports(), StorageReport::getReadingFeed)
+                            .isEmpty()
                     || scheduler.getMonotonicMicros() >= deadlineMicros) {
                 callback.accept(members);
             } else {

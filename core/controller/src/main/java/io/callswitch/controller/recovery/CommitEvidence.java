@@ -31,12 +31,16 @@ final class CommitEvidence {
         long provenIndex = getEntries(replica).stream()
                 .filter(entry -> entry.getTerm() == replica.getLastTerm())
                 .mapToLong(entry -> Math.min(
-                        replica.getLastIndex(), Generation.ofTerm(entry.getTerm()).toLogIndex(entry.getPublicationIndex())))
+                        replica.getLastIndex(),
+                        Generation.ofTerm(entry.getTerm()).toLogIndex(entry.getPublicationIndex())))
                 .max()
                 .orElse(0);
         return replica.getSuperseded() || provenIndex <= replica.getCommitIndex()
                 ? replica
-                : replica.toBuilder().setCommitIndex(provenIndex).setCommitTerm(replica.getLastTerm()).build();
+                : replica.toBuilder()
+                        .setCommitIndex(provenIndex)
+                        .setCommitTerm(replica.getLastTerm())
+                        .build();
     }
 
     /** Returns the voters of {@code newestReplica} that lack a published entry, or none if they could not elect a leader. */
@@ -49,7 +53,8 @@ final class CommitEvidence {
     }
 
     private boolean lacksPublishedEntry(GroupMember voter, int groupId) {
-        StorageReport storage = reports.getOrDefault(voter.getNodeId(), NodeReport.getDefaultInstance()).getStorage();
+        StorageReport storage = reports.getOrDefault(voter.getNodeId(), NodeReport.getDefaultInstance())
+                .getStorage();
         // An open replica may have grown between its report and that of the feed.
         return storage.getUnconfirmedCopy()
                 && storage.getStorageId() == voter.getStorageId()

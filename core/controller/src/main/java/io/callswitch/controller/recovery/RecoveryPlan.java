@@ -15,7 +15,8 @@ import java.util.List;
  * @param outdatedNodeIds those of {@code copiedNodeIds} of which another node has seen a later state
  * @param warnings what the operator should know or do first
  */
-public record RecoveryPlan(List<LostGroup> groups, List<String> copiedNodeIds, List<String> outdatedNodeIds, List<String> warnings) {
+public record RecoveryPlan(
+        List<LostGroup> groups, List<String> copiedNodeIds, List<String> outdatedNodeIds, List<String> warnings) {
     /**
      * Returns an id that changes with each recovery, and with the groups, their seeds or the seeds' content. The seed of a
      * group that may be serving does not count.

@@ -1,7 +1,5 @@
 package io.callswitch.controller.recovery;
 
-import java.util.TreeSet;
-import java.util.Set;
 import io.callswitch.controller.Topologies;
 import io.callswitch.controller.proto.GroupPlacement;
 import io.callswitch.controller.proto.NodeReport;
@@ -17,6 +15,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Predicate;
 
 /**
@@ -67,13 +67,17 @@ final class RecoveryPlanner {
                     .formatted(String.join(", ", planner.unresponsiveNodeIds), candidates.size() - groups.size()));
         }
         return new RecoveryPlan(
-                groups, findNodeIds(reports, StorageReport::getUnconfirmedCopy), planner.findOutdatedNodeIds(), warnings);
+                groups,
+                findNodeIds(reports, StorageReport::getUnconfirmedCopy),
+                planner.findOutdatedNodeIds(),
+                warnings);
     }
 
     private List<String> findOutdatedNodeIds() {
         Set<String> nodeIds = new TreeSet<>(findNodeIds(reports, StorageReport::getOutdatedCopy));
         for (GroupPlacement placement : topology.getPlacementsList()) {
-            findSeed(placement.getGroupId()).ifPresent(seed -> nodeIds.addAll(evidence.findOutdatedMajority(seed.replica())));
+            findSeed(placement.getGroupId())
+                    .ifPresent(seed -> nodeIds.addAll(evidence.findOutdatedMajority(seed.replica())));
         }
         return List.copyOf(nodeIds);
     }

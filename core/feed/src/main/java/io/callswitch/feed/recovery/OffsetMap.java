@@ -46,6 +46,14 @@ public record OffsetMap(OffsetHistory history) {
         return history.getBasePending() || getGeneration().isBefore(Generation.ofTerm(term));
     }
 
+    /**
+     * Returns how long the leader must wait between {@link #planBase} and its first entry. The clock has then passed the offsets of
+     * {@code eventCount} restored events, so that another restore of the same backup starts above them.
+     */
+    public long getBaseDelayMicros(long eventCount) {
+        return history.getBasePending() ? eventCount : 0;
+    }
+
     /** Returns the step with which the leader starts its term if {@link #needsBase}. */
     public RecoveryStep.Builder planBase(long endOffset, Replication replication, RandomGenerator random) {
         long wallMicros = replication.getClusterTimeMicros();

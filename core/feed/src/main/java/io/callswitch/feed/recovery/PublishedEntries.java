@@ -5,11 +5,11 @@ import io.callswitch.feed.codec.WireFeedEntry;
 import io.callswitch.feed.proto.FeedSnapshot;
 import io.callswitch.feed.proto.SequencerState.ShardPosition;
 import io.callswitch.protocol.Groups;
-import io.callswitch.runtime.Messages;
 import io.callswitch.protocol.PublicationReader;
 import io.callswitch.replication.GroupRecovery;
 import io.callswitch.replication.proto.PublishedEntry;
 import io.callswitch.replication.proto.StorageReport;
+import io.callswitch.runtime.Messages;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -41,7 +41,10 @@ public final class PublishedEntries {
     }
 
     private void addSnapshot(ByteString content) {
-        Messages.parseMessage(FeedSnapshot.parser(), content).getSequencer().getShardsList().forEach(this::addPosition);
+        Messages.parseMessage(FeedSnapshot.parser(), content)
+                .getSequencer()
+                .getShardsList()
+                .forEach(this::addPosition);
     }
 
     private void addPayload(ByteString payload) {
@@ -57,6 +60,8 @@ public final class PublishedEntries {
 
     private void addPosition(ShardPosition position) {
         storedPositions.merge(
-                position.getShard(), position, (stored, added) -> added.getLastIndex() > stored.getLastIndex() ? added : stored);
+                position.getShard(),
+                position,
+                (stored, added) -> added.getLastIndex() > stored.getLastIndex() ? added : stored);
     }
 }

@@ -31,12 +31,17 @@ public final class TermHistory {
         List<TermStart> currentStarts = current.getTermStartsList();
         return (currentStarts.getFirst().getTerm() <= last.getTerm() && !currentStarts.contains(last))
                 || currentStarts.stream()
-                        .anyMatch(start -> start.getTerm() > last.getTerm() && start.getEndOffset() < earlier.getEndOffset());
+                        .anyMatch(start ->
+                                start.getTerm() > last.getTerm() && start.getEndOffset() < earlier.getEndOffset());
     }
 
     public void recordEntry(long term, long endOffset, long timeMicros) {
         if (term != lastTerm && lastTerm != 0) {
-            starts.add(TermStart.newBuilder().setTerm(term).setEndOffset(endOffset).setTimeMicros(timeMicros).build());
+            starts.add(TermStart.newBuilder()
+                    .setTerm(term)
+                    .setEndOffset(endOffset)
+                    .setTimeMicros(timeMicros)
+                    .build());
             if (starts.size() > MAX_TERM_COUNT) {
                 starts.removeFirst();
             }

@@ -1,6 +1,5 @@
 package io.callswitch.feed.segment;
 
-import java.util.regex.Matcher;
 import io.callswitch.feed.proto.SegmentRecord;
 import io.callswitch.feed.recovery.GenerationMarkers;
 import io.callswitch.runtime.Disk;
@@ -8,6 +7,7 @@ import io.callswitch.runtime.DiskFile;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Locale;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** Names the segment files by their first offset, and keeps suspect data in a quarantine directory. */

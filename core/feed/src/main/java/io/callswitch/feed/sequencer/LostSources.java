@@ -1,14 +1,14 @@
 package io.callswitch.feed.sequencer;
 
-import io.callswitch.protocol.proto.Leg;
-import java.util.List;
 import io.callswitch.calls.Directives;
 import io.callswitch.feed.proto.MovedLeg;
 import io.callswitch.feed.proto.SequencerState;
 import io.callswitch.protocol.CallIds;
 import io.callswitch.protocol.proto.CallState;
+import io.callswitch.protocol.proto.Leg;
 import io.callswitch.protocol.proto.Truncation;
 import java.util.Collections;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Predicate;
@@ -38,7 +38,9 @@ public final class LostSources {
     /** Returns the legs of {@code call} that have reappeared in a later call, through events that are lost. */
     public List<String> findMovedLegIds(CallState call) {
         return call.getLegsList().stream()
-                .map(Leg::getLegId).filter(legId -> movedLegVersions.getOrDefault(legId, 0L) > Directives.getVersion(call)).toList();
+                .map(Leg::getLegId)
+                .filter(legId -> movedLegVersions.getOrDefault(legId, 0L) > Directives.getVersion(call))
+                .toList();
     }
 
     /** Returns whether the call's shard will publish no further event of it. */

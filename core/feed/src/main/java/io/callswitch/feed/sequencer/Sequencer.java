@@ -1,6 +1,5 @@
 package io.callswitch.feed.sequencer;
 
-import java.util.List;
 import io.callswitch.feed.EventBatch;
 import io.callswitch.feed.codec.EventHeader;
 import io.callswitch.feed.codec.ReleasedEvents;
@@ -12,6 +11,7 @@ import io.callswitch.protocol.PublicationReader;
 import io.callswitch.protocol.proto.Truncation;
 import it.unimi.dsi.fastutil.ints.Int2LongLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The replicated state that takes each shard's events exactly once and releases them in causal order. */

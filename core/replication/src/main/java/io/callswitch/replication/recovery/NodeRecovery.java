@@ -1,9 +1,6 @@
 package io.callswitch.replication.recovery;
 
-import java.util.function.Consumer;
 import com.google.protobuf.ByteString;
-import io.callswitch.storage.GroupStore;
-import io.callswitch.storage.proto.LogEntry;
 import io.callswitch.replication.GroupRecovery;
 import io.callswitch.replication.proto.GroupSeed;
 import io.callswitch.replication.proto.RecoveryCause;
@@ -13,8 +10,11 @@ import io.callswitch.replication.proto.StoredReplica;
 import io.callswitch.replication.raft.RaftLog;
 import io.callswitch.replication.raft.ReplicaHost;
 import io.callswitch.runtime.Environment;
+import io.callswitch.storage.GroupStore;
 import io.callswitch.storage.Storage;
+import io.callswitch.storage.proto.LogEntry;
 import java.util.List;
+import java.util.function.Consumer;
 
 /** Implements {@link GroupRecovery} on a node's stored replicas. */
 public final class NodeRecovery implements GroupRecovery {
@@ -69,23 +69,32 @@ public final class NodeRecovery implements GroupRecovery {
 
     @Override
     public void readStoredLog(
-            int groupId, Consumer<ByteString> snapshotConsumer, Consumer<ByteString> payloadConsumer, Runnable callback) {
+            int groupId,
+            Consumer<ByteString> snapshotConsumer,
+            Consumer<ByteString> payloadConsumer,
+            Runnable callback) {
         GroupStore store = storage.openGroup(groupId);
         long firstIndex = store.getSnapshotHeader().index() + 1;
         if (firstIndex == 1) {
             readPayloads(store, firstIndex, payloadConsumer, callback);
         } else {
-            store.readSnapshot(snapshotConsumer.andThen(_ -> readPayloads(store, firstIndex, payloadConsumer, callback)));
+            store.readSnapshot(
+                    snapshotConsumer.andThen(_ -> readPayloads(store, firstIndex, payloadConsumer, callback)));
         }
     }
 
-    private static void readPayloads(GroupStore store, long firstIndex, Consumer<ByteString> consumer, Runnable callback) {
-        if (firstIndex > store.getLastIndex() || firstIndex <= store.getSnapshotHeader().index()) {
+    private static void readPayloads(
+            GroupStore store, long firstIndex, Consumer<ByteString> consumer, Runnable callback) {
+        if (firstIndex > store.getLastIndex()
+                || firstIndex <= store.getSnapshotHeader().index()) {
             callback.run();
             return;
         }
         store.readEntries(firstIndex, READ_BYTES, entries -> {
-            entries.stream().filter(LogEntry::hasPayload).map(LogEntry::getPayload).forEach(consumer);
+            entries.stream()
+                    .filter(LogEntry::hasPayload)
+                    .map(LogEntry::getPayload)
+                    .forEach(consumer);
             readPayloads(store, firstIndex + entries.size(), consumer, callback);
         });
     }

@@ -1,12 +1,12 @@
 package io.callswitch.shard.reconciliation;
 
-import io.callswitch.calls.WireLeg;
 import io.callswitch.calls.CallContext;
 import io.callswitch.calls.CallEngine;
 import io.callswitch.calls.CallReducer;
 import io.callswitch.calls.ChangedCall;
 import io.callswitch.calls.Transition;
 import io.callswitch.calls.WireCall;
+import io.callswitch.calls.WireLeg;
 import io.callswitch.protocol.CallIds;
 import io.callswitch.protocol.proto.CallState;
 import io.callswitch.protocol.proto.Event;
@@ -181,22 +181,25 @@ public final class ShardReconciler {
         shard.unlockCall(call);
         shard.proposeRepair(
                 Control.newBuilder().setAdoptedCallNumber(call.getNumber()),
-                CallEngine.endAfterDataLoss(
-                        call, leg -> getLastLiveMicros(leg, lastEventMicros), context));
+                CallEngine.endAfterDataLoss(call, leg -> getLastLiveMicros(leg, lastEventMicros), context));
     }
 
     /** Closes a call that cannot end normally, because lost events may have ended or moved its legs. */
     private void withdrawCall(CallState published, ReconciliationRequest request) {
         shard.countLostCall();
         Event event = CallEngine.createResynchronization(published, /* live= */ false, context);
-        abandonCall(CallIds.parseCallNumber(published.getCallId()), Transition.ofEvents(endRemainingLegs(published, request), event));
+        abandonCall(
+                CallIds.parseCallNumber(published.getCallId()),
+                Transition.ofEvents(endRemainingLegs(published, request), event));
     }
 
     /** Hangs up the legs that no later call holds, unless the feed has lost events, among which their hangups may be. */
     private Transition endRemainingLegs(CallState published, ReconciliationRequest request) {
         long lastEventMicros = request.getLastEventMicrosByCallOrDefault(published.getCallId(), 0);
         return request.getMovedLegsList().stream()
-                .filter(moved -> !request.getEventsLost() && moved.getCallId().equals(published.getCallId()) && moved.getLegIdsCount() < published.getLegsCount())
+                .filter(moved -> !request.getEventsLost()
+                        && moved.getCallId().equals(published.getCallId())
+                        && moved.getLegIdsCount() < published.getLegsCount())
                 .findFirst()
                 .map(moved -> CallEngine.endLegsAfterDataLoss(
                         WireCall.encodeState(published),
