@@ -6,3 +6,4 @@
 - **Fix:** The feed names the legs that have reappeared, and the owner gives each other leg an estimated hangup.
 - **Test:** `RecoveryTest.billsTheLegThatLeftALostCallBetweenTwoSurvivingOnes`
 - **Open:** A leg that left a join's direct source in lost events gets no hangup, because the join has closed that call. A call can precede its ancestor, because only the lost call links the two. A sequence can name two events, because nothing records the lost one. See [the earlier work](disaster-recovery.md).
+- **Expected failure:** `RecoveryTest.billsTheLegThatLeftTheSourceOfASurvivingJoin`

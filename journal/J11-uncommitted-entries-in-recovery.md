@@ -7,3 +7,4 @@
 - **Cost:** The feed reads three fields of one event for each entry of a shard.
 - **Open:** An entry is still dropped if its events had not reached the feed, or if the feed's last entry is of a later term. Nothing that survives then shows that no later leader replaced it.
 - **Test:** `RecoveryTest.keepsCallOnlyIfSeedHadSavedItsEntry`
+- **Expected failure:** `RecoveryTest.keepsAConfirmedCallThatOnlyTheSeedHolds`

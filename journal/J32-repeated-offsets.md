@@ -7,3 +7,4 @@
 - **Cost:** The first start after `restore` takes 1 s more for each million events.
 - **Test:** `BackupTest.givesNoRestoredEventAnOffsetThatIsAheadOfTheClock`
 - **Open:** `recover` from copies does not wait, since calls would stay down for minutes. A clock that is set back, or a concurrent cluster, can still repeat values: nothing but the clock is shared. A random base would make that unlikely, but [old cursors would get 400 or 410 by chance](unique-offsets-and-ids.md).
+- **Expected failure:** `BackupTest.startsAboveEarlierOffsetsAfterTheClockIsSetBack`

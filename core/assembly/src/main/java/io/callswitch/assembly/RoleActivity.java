@@ -48,6 +48,11 @@ record RoleActivity(
     }
 
     @Override
+    public boolean lacksDiskSpaceForEvents() {
+        return feed != null && disk.isLow();
+    }
+
+    @Override
     public long getDeliveredOffset() {
         return gateway == null ? getFeedOffset() : gateway.getDeliveredOffset();
     }

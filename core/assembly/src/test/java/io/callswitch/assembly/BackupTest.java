@@ -538,6 +538,20 @@ class BackupTest {
                 .isLessThan(cluster.getNode("gateway-1").getReplication().getClusterTimeMicros());
     }
 
+    @Test
+    @ExpectedFailure(bug = "J32", message = "first offset")
+    void startsAboveEarlierOffsetsAfterTheClockIsSetBack() {
+        runBackup();
+        cluster.simulation.runFor(60 * SECOND);
+        restoreCluster();
+        long usedOffset = getFeed().getEndOffset();
+        nodes.forEach(node -> getMachine(node).jumpWallClock(-50 * SECOND));
+
+        restoreCluster();
+
+        assertThat(getFeed().getFloorOffset()).as("first offset").isGreaterThan(usedOffset);
+    }
+
     /** Returns the conference id. */
     private String addParticipant(String targetId) {
         Command join = traffic.createCommand(Command.Type.CONFERENCE)

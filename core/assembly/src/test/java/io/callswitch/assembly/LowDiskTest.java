@@ -4,13 +4,35 @@ import static io.callswitch.assembly.TestCluster.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.callswitch.protocol.ErrorCode;
+import io.callswitch.protocol.Result;
 import io.callswitch.protocol.proto.Command;
 import io.callswitch.replication.ReplicationSettings;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class LowDiskTest {
     private final TestCluster cluster = new TestCluster(1, 3, ReplicationSettings.createSmall());
     private final TestTraffic traffic = new TestTraffic(cluster);
+
+    @Test
+    void sequencerIsNotSafeToStopWhileAnotherIsBelowItsReserve() {
+        var machine = cluster.simulation.getMachine("gateway-2");
+        var disk = machine.getDisk();
+        long reserveBytes = (long) machine.getProcess().getMetrics().getValue("disk_reserve_bytes");
+        disk.setCapacityBytes(disk.getUsedBytes() + reserveBytes * 3 / 4);
+        cluster.simulation.runFor(3 * SECOND);
+        List<Result<Long>> results = new ArrayList<>();
+
+        cluster.getEntryNode().getController().getAdmin().drainNode("gateway-1", results::add);
+        cluster.simulation.runFor(5 * SECOND);
+
+        assertThat(results).isEmpty();
+        assertThat(cluster.readStatus().warnings()).anyMatch(warning -> warning.contains("gateway-2 lacks disk space"));
+        disk.setCapacityBytes(disk.getTotalBytes());
+        cluster.simulation.runFor(3 * SECOND);
+        assertThat(results).singleElement().isInstanceOf(Result.Success.class);
+    }
 
     @Test
     void switchNodeLeadsNoShardWhileItsDiskIsBelowTheReserve() {

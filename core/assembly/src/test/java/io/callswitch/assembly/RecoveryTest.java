@@ -29,6 +29,7 @@ import io.callswitch.protocol.proto.Scope;
 import io.callswitch.protocol.proto.TokenRecord;
 import io.callswitch.replication.ReplicatedLog;
 import io.callswitch.replication.ReplicationSettings;
+import io.callswitch.testing.ExpectedFailure;
 import io.callswitch.testkit.MessageInterceptor;
 import io.callswitch.testkit.SimulatedDisk;
 import io.callswitch.testkit.Simulation;
@@ -201,6 +202,44 @@ class RecoveryTest {
 
     @Test
     void billsTheLegThatLeftALostCallBetweenTwoSurvivingOnes() {
+        assertBillsAfterLostHangup(/* losesJoin= */ true);
+    }
+
+    @Test
+    @ExpectedFailure(bug = "J10", message = "billed legs")
+    void billsTheLegThatLeftTheSourceOfASurvivingJoin() {
+        assertBillsAfterLostHangup(/* losesJoin= */ false);
+    }
+
+    @Test
+    @ExpectedFailure(bug = "J11", message = "live calls")
+    void keepsAConfirmedCallThatOnlyTheSeedHolds() {
+        MessageInterceptor publicationBlocker = envelope -> !(envelope.message() instanceof PublicationMessage);
+        simulation.getNetwork().addInterceptor(publicationBlocker);
+        CommandResult call =
+                getValue(cluster.sendCommand("", traffic.createOriginate().build()));
+        String seedId =
+                cluster.getOwnerId(CallIds.parseShard(call.getCallId())).equals("switch-3") ? "switch-2" : "switch-3";
+        cluster.switchIds.forEach(nodeId -> simulation.getMachine(nodeId).crash());
+        simulation.runFor(SECOND);
+        simulation.getNetwork().removeInterceptor(publicationBlocker);
+        cluster.startNode(seedId);
+        assertThat(cluster.getNode(seedId)
+                        .getReplication()
+                        .getRecovery()
+                        .inspectStorage()
+                        .getReplicasList())
+                .anyMatch(replica -> replica.getGroupId() == CallIds.parseShard(call.getCallId())
+                        && replica.getLastIndex() > replica.getCommitIndex());
+
+        loseDisksAndRecover(cluster.switchIds.stream()
+                .filter(nodeId -> !nodeId.equals(seedId))
+                .toList());
+
+        assertThat(cluster.readLiveCalls("gateway-1")).as("live calls").hasSize(1);
+    }
+
+    private static void assertBillsAfterLostHangup(boolean losesJoin) {
         var large = new TestCluster(1, 5, ReplicationSettings.createDefault());
         var commands = new TestTraffic(large);
         Function<CommandResult, List<String>> listVoters = call -> {
@@ -229,8 +268,14 @@ class RecoveryTest {
                         .build()));
         large.simulation.runFor(SECOND);
         MessageInterceptor publicationBlocker = envelope -> !(envelope.message() instanceof PublicationMessage);
-        large.simulation.getNetwork().addInterceptor(publicationBlocker);
+        if (losesJoin) {
+            large.simulation.getNetwork().addInterceptor(publicationBlocker);
+        }
         CommandResult lostJoin = joinCalls.apply(lostCall, ancestor);
+        if (!losesJoin) {
+            large.simulation.runFor(SECOND);
+            large.simulation.getNetwork().addInterceptor(publicationBlocker);
+        }
         getValue(large.sendCommand(
                 lostJoin.getCallId(),
                 commands.createCommand(Command.Type.HANGUP)
@@ -251,6 +296,7 @@ class RecoveryTest {
         commands.verifyAndEndCalls();
 
         assertThat(large.readFeed("gateway-1"))
+                .as("billed legs")
                 .filteredOn(Event::hasBill)
                 .extracting(Event::getLegId)
                 .containsOnlyOnceElementsOf(

@@ -278,6 +278,7 @@ public final class Controller implements ClusterView {
                 .setCallCount(activity.getCallCount())
                 .setRecoveringShardCount(activity.getRecoveringShardCount())
                 .setConsumerCount(activity.getConsumerCount())
+                .setFeedDiskLow(activity.lacksDiskSpaceForEvents())
                 .setFeedOffset(activity.getFeedOffset())
                 .addAllWarnings(health.getWarnings())
                 .addAllWarnings(recovery.getWarnings())

@@ -28,6 +28,11 @@ public interface NodeActivity {
         return false;
     }
 
+    /** Returns whether the node has a feed replica, and its free disk space is below the reserve. */
+    default boolean lacksDiskSpaceForEvents() {
+        return false;
+    }
+
     /** Returns the last offset that the node has sent to its live streams. */
     default long getDeliveredOffset() {
         return getFeedOffset();

@@ -152,7 +152,30 @@ final class NodeReports {
                 && listServingGateways(topology, reports).isEmpty()) {
             return "no other gateway serves streams";
         }
-        return null;
+        return findSpaceBlocker(nodeId, topology, reports, keepsRunning);
+    }
+
+    /** The feed takes events only while a majority of its voters is running and has disk space. */
+    private static @Nullable String findSpaceBlocker(
+            String nodeId, Topology topology, Map<String, NodeReport> reports, Predicate<String> keepsRunning) {
+        List<String> voterIds = topology.getPlacementsList().stream()
+                .filter(placement -> placement.getGroupId() == Groups.FEED)
+                .flatMap(placement -> placement.getVoterIdsList().stream())
+                .toList();
+        List<String> lowIds = voterIds.stream()
+                .filter(id -> reports.getOrDefault(id, NodeReport.getDefaultInstance())
+                        .getFeedDiskLow())
+                .toList();
+        long remainingCount = voterIds.stream()
+                .filter(keepsRunning)
+                .filter(id -> !lowIds.contains(id))
+                .count();
+        boolean required = voterIds.contains(nodeId)
+                && !lowIds.contains(nodeId)
+                && remainingCount + 1 == Topologies.getMajority(voterIds.size());
+        return required && !lowIds.isEmpty()
+                ? "the feed takes no events without it while " + String.join(" or ", lowIds) + " lacks disk space"
+                : null;
     }
 
     /** Returns whether every group that could have the node as a member reports that it has not. */
