@@ -41,11 +41,16 @@ final class Customers {
         if (!command.getAgentId().isEmpty()) {
             return selectNumber(call.getLegs(), caller);
         }
-        boolean callerDeparted = (call.isFromCustomer() || !caller.equals(call.getFrom()))
-                && call.getLegs().stream().noneMatch(leg -> leg.getPhoneNumber().equals(caller));
         boolean hasAgent = call.getLegs().stream().anyMatch(WireLeg::hasAgent);
         boolean dialsFirstCustomer = hasAgent && call.getLegs().stream().noneMatch(Customers::isCustomer);
-        return callerDeparted || dialsFirstCustomer ? selectNumber(call.getLegs(), command.getTo()) : caller;
+        return hasCallerDeparted(call) || dialsFirstCustomer ? selectNumber(call.getLegs(), command.getTo()) : caller;
+    }
+
+    /** Returns whether the {@code caller} of {@code call} is an inbound or outbound customer who has left it. */
+    static boolean hasCallerDeparted(WireCall call) {
+        String caller = call.getCaller();
+        return (call.isFromCustomer() || !caller.equals(call.getFrom()))
+                && call.getLegs().stream().noneMatch(leg -> leg.getPhoneNumber().equals(caller));
     }
 
     static boolean isCustomer(WireLeg leg) {

@@ -64,7 +64,7 @@ final class Hangups {
     static void completeHangup(CallEditor editor, List<WireLeg> departedLegs, Reason reason) {
         long departureMicros = editor.getReleaseCause().micros();
         editor.setReleaseCause(Departures.resolvePeerCause(editor, departedLegs));
-        for (WireLeg leg : Releases.selectLegs(editor.getCall(), departedLegs)) {
+        for (WireLeg leg : Releases.selectLegs(editor.getCall(), departedLegs, editor.getReleaseCause())) {
             long releaseMicros = editor.getReleaseCause().micros();
             if (departureMicros < releaseMicros && editor.hasPendingHangup(leg, releaseMicros)) {
                 // That hangup ends the leg. If it follows departureMicros, it waits for this action.

@@ -57,7 +57,8 @@ final class LegCommands {
         boolean customerDeparted = Customers.isFromDepartedCustomer(call);
         boolean presentsCaller =
                 (dialsAgent || call.getLegs().getFirst().getPhoneNumber().equals(caller))
-                        && !(customerDeparted && caller.equals(call.getFrom()));
+                        && !(customerDeparted && caller.equals(call.getFrom()))
+                        && !(Customers.hasCallerDeparted(call) && caller.equals(call.getCaller()));
         LegDraft leg = createLeg(
                 CallIds.formatLegId(call.getCallId(), call.getCreatedLegCount() + 1),
                 command,

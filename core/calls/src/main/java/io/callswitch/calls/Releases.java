@@ -7,17 +7,28 @@ import java.util.List;
 final class Releases {
     private Releases() {}
 
-    /** Returns the legs of {@code call} that have nobody left to talk to after {@code departedLegs} have hung up. */
-    static List<WireLeg> selectLegs(WireCall call, List<WireLeg> departedLegs) {
+    /** Returns the legs of {@code call} that have nobody left to talk to after {@code departedLegs} have hung up at {@code cause}. */
+    static List<WireLeg> selectLegs(WireCall call, List<WireLeg> departedLegs, EndTime cause) {
         List<WireLeg> parties = call.listParties();
         List<WireLeg> departedParties = Calls.filterLegs(departedLegs, WireLeg::isParty);
         boolean targetFailed = departedParties.stream().allMatch(WireLeg::isUnansweredTarget);
         boolean keepsParties = departedParties.isEmpty()
                 || (targetFailed && call.getReleasePolicy() == ReleasePolicy.RELEASE_IF_ANSWERED);
-        if (keepsParties ? !parties.isEmpty() : canContinue(call, parties, targetFailed)) {
+        boolean continues = keepsParties ? !parties.isEmpty() : canContinue(call, parties, targetFailed);
+        if (continues && (targetFailed || !isAnsweredAfterDeparture(call, parties, cause))) {
             return List.of();
         }
         return Calls.filterLegs(call.getLegs(), leg -> !leg.isKeptAlone());
+    }
+
+    /** Returns whether the dialed parties of {@code call} talk only because they kept ringing after a hangup at {@code cause}. */
+    private static boolean isAnsweredAfterDeparture(WireCall call, List<WireLeg> parties, EndTime cause) {
+        long raceEndMicros = cause.micros() + SignalTime.MAX_CLOCK_SKEW_MICROS;
+        List<WireLeg> answered = Calls.filterLegs(parties, WireLeg::isAnswered);
+        return answered.size() >= 2
+                && !cause.estimated()
+                && answered.stream().allMatch(leg -> leg.getAnsweredAtMicros() > raceEndMicros)
+                && parties.stream().allMatch(leg -> leg.isDialed() && !staysAlone(call, leg));
     }
 
     /** Returns whether the departure of other parties of {@code call} can release {@code leg}. */

@@ -94,14 +94,16 @@ final class Splits {
                             transition.getNowMicros())
                     .toLeg();
             split.moved.addLegs(newLeg).setCreatedLegCount(1).setReleasePolicy(Hangups.selectReleasePolicy(command));
-            if (!Customers.isCustomer(leg)
-                    && command.getAgentId().isEmpty()
-                    && Customers.isFromDepartedCustomer(editor.getCall())) {
+            boolean dialsCustomer =
+                    !Customers.isCustomer(leg) && command.getAgentId().isEmpty();
+            if (dialsCustomer && Customers.isFromDepartedCustomer(editor.getCall())) {
                 split.moved
                         .setFrom(editor.getCall().getTo())
                         .setTo(newLeg.getTo())
                         .setCaller(newLeg.getTo())
                         .clearFromCustomer();
+            } else if (dialsCustomer && Customers.hasCallerDeparted(editor.getCall())) {
+                split.moved.setCaller(newLeg.getTo());
             }
             editor.addAgent(newLeg.getAgentId());
             newLegId = newLeg.getLegId();

@@ -2,6 +2,7 @@ package io.callswitch.calls;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.callswitch.testing.ExpectedFailure;
 import org.junit.jupiter.api.Test;
 
 class CustomersTest extends CallFixture {
@@ -10,6 +11,36 @@ class CustomersTest extends CallFixture {
     private final String agent =
             answerLeg(createLeg("'originate','from':'800','to':'2041','agent_id':'a1','keep_alone':true"));
     private final String customer = answerLeg(dialLeg(agent, "'to':'" + NUMBER + "'"));
+
+    @Test
+    @ExpectedFailure(bug = "audit-3", message = "presented number")
+    void presentsCalledNumberAfterAnonymousCustomerHasLeft() {
+        String inboundAgent = createLeg("'incoming','from':'2043','to':'9000','agent_id':'a3','keep_alone':true");
+        String anonymous = createLeg("'incoming','to':'800'");
+        joinCalls(inboundAgent, "'bridge'", anonymous);
+        sendSignal(anonymous, "'hangup'");
+
+        assertThat(node.directives
+                        .get(dialLeg(inboundAgent, "'to':'+15550178'"))
+                        .getFrom())
+                .as("presented number")
+                .isEqualTo("800");
+    }
+
+    @Test
+    void dropsDepartedOutboundCustomerInBlindTransferOfAgent() {
+        sendSignal(customer, "'hangup'");
+        sendLegCommand(agent, "'blind_transfer','to':'+15550178'");
+
+        assertThat(readCall(agent).get("caller").asString()).isEqualTo("+15550178");
+    }
+
+    @Test
+    void presentsCompanyNumberToAgentAfterOutboundCustomerHasLeft() {
+        sendSignal(customer, "'hangup'");
+
+        assertThat(node.directives.get(dialAgent(agent, "a2")).getFrom()).isEqualTo("800");
+    }
 
     @Test
     void namesCustomerWhomAgentDialsAsCaller() {

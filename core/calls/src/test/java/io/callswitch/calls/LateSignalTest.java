@@ -17,6 +17,19 @@ class LateSignalTest extends CallFixture {
         node.expectsLateSignals = true;
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {2_000, 7_000})
+    void releasesAgentsWhoBothAnsweredAfterHangupOfCaller(int delayMillis) {
+        String caller = createCaller();
+        List<String> agents = List.of(dialAgent(caller, "a"), dialAgent(caller, "b"));
+        node.advanceTime(7_000);
+        agents.forEach(this::answerLeg);
+        node.advanceTime(2_000);
+        sendSignalAt(caller, "'hangup'", -delayMillis);
+
+        assertThat(listLiveLegs()).isEqualTo(delayMillis == 2_000 ? agents : List.of());
+    }
+
     @Test
     void estimatesBillOfCustomerWhoMayHaveWaitedForTarget() {
         String agent = answerLeg(createAgent("a"));

@@ -46,7 +46,7 @@ final class ReferenceCall {
     }
 
     /** Returns the legs that are released after {@code departedLegs} have left. */
-    List<ReferenceLeg> selectReleasedLegs(List<ReferenceLeg> departedLegs) {
+    List<ReferenceLeg> selectReleasedLegs(List<ReferenceLeg> departedLegs, long causeMillis) {
         boolean failure = departedLegs.stream()
                 .filter(ReferenceLeg::isAudible)
                 .noneMatch(leg -> leg.inbound || leg.isAnswered() || leg.call != null);
@@ -65,6 +65,14 @@ final class ReferenceCall {
                 || (answered.isEmpty() && parties.stream().noneMatch(leg -> leg.inbound));
         boolean onlyTargetsLeft =
                 departedLegs.stream().filter(ReferenceLeg::isAudible).noneMatch(leg -> leg.inbound || leg.isAnswered());
+        if (!onlyTargetsLeft
+                && !hasCaller
+                && answered.size() > 1
+                && answered.stream().allMatch(leg -> leg.setUpMillis > causeMillis + 1000)
+                && parties.stream().noneMatch(leg -> leg.keepAlone)
+                && !parties.contains(waitingLeg)) {
+            return listReleasableLegs();
+        }
         if (bridged && !onlyTargetsLeft && lacksCustomer && parties.size() > 1 && !parties.contains(waitingLeg)) {
             return answered.size() > 1 ? List.of() : listReleasableLegs();
         }

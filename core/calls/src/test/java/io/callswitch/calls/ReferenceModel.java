@@ -289,7 +289,7 @@ final class ReferenceModel {
                 boolean stays = parties.getFirst().keepAlone || parties.contains(remainder.waitingLeg);
                 endLegs(remainder, stays ? List.of() : remainder.listReleasableLegs());
             } else if (transfer) {
-                endLegs(remainder, remainder.selectReleasedLegs(partyMoves ? List.of(leg) : List.of()));
+                endLegs(remainder, remainder.selectReleasedLegs(partyMoves ? List.of(leg) : List.of(), nowMillis));
             }
             if (remainder.status.equals("active")) {
                 copyRecording(remainder, source);
@@ -328,7 +328,7 @@ final class ReferenceModel {
         if (departedLegs.stream().noneMatch(ReferenceLeg::isAnswered)) {
             causeMillis = Math.max(causeMillis, call.ringingThroughMillis);
         }
-        call.selectReleasedLegs(departedLegs).forEach(this::endLeg);
+        call.selectReleasedLegs(departedLegs, causeMillis).forEach(this::endLeg);
         if (call.legs.isEmpty()) {
             finishPlaybacks(call, "");
             if (!call.recording.equals("none")) {

@@ -1,0 +1,8 @@
+# A departed outbound customer's number was shown for the next party
+
+- **Found by:** an independent test of calls (a model).
+- **Symptom:** It stayed the `caller` after a transfer of the agent to another customer, and was the `from` of a dialed colleague.
+- **Cause:** Both checks covered only inbound customers.
+- **Fix:** They also use `Customers.hasCallerDeparted`.
+- **Test:** `CustomersTest.dropsDepartedOutboundCustomerInBlindTransferOfAgent` and `presentsCompanyNumberToAgentAfterOutboundCustomerHasLeft`
+- **Open:** After a customer who withheld the number has left an agent who dialed in, a dialed leg has no `from`, because the join erased it. The expected failure is `presentsCalledNumberAfterAnonymousCustomerHasLeft`.
