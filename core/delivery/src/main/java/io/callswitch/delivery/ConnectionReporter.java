@@ -21,11 +21,8 @@ final class ConnectionReporter {
     /** A consumer that changes gateways reconnects within this time, so no standby takes its partition. */
     private static final long RECONNECT_GRACE_MICROS = 300_000;
 
-    /** A balanced consumer that is alive acknowledges within this time. */
+    /** A balanced consumer that is alive acknowledges or reconnects within this time. */
     private static final long KEEPALIVE_GRACE_MICROS = 2_000_000;
-
-    /** A consumer has a backlog if it has not acknowledged the events that were sent this many reports ago. */
-    private static final int BACKLOG_SAMPLE_COUNT = 4;
 
     /** The consumers of this node's previous process have had its whole restart to reconnect elsewhere. */
     private static final long RESTART_GRACE_MICROS = 1_000_000;
@@ -44,9 +41,6 @@ final class ConnectionReporter {
     private static final class Connection {
         final EventStream stream;
 
-        /** The stream's last sent offset at the latest reports, oldest first. */
-        final long[] sentOffsets = new long[BACKLOG_SAMPLE_COUNT];
-
         ConnectionStatus sampledStatus = ConnectionStatus.getDefaultInstance();
 
         /** Null after a report with an unknown outcome. */
@@ -57,13 +51,9 @@ final class ConnectionReporter {
             this.stream = stream;
         }
 
-        void sampleSentOffset() {
-            System.arraycopy(sentOffsets, 1, sentOffsets, 0, sentOffsets.length - 1);
-            sentOffsets[sentOffsets.length - 1] = stream.getLastSentOffset();
-        }
-
+        /** Returns whether this or an earlier connection may have sent an event after {@code cursor}, which a standby would repeat. */
         boolean hasBacklog(long cursor) {
-            return cursor < sentOffsets[0] || sampledStatus.getSocketBlocked();
+            return cursor < Math.max(stream.getStartOffset(), stream.getLastSentOffset()) || sampledStatus.getSocketBlocked();
         }
     }
 
@@ -100,7 +90,7 @@ final class ConnectionReporter {
         Subscription current = subscriptions.findLocal(previous.key());
         if (current != null
                 && current.holder().lastAckMicros() == previous.holder().lastAckMicros()) {
-            reportClosed(previous.consumerEpoch());
+            subscriptions.reportSilentConnection(previous);
         }
     }
 
@@ -114,10 +104,12 @@ final class ConnectionReporter {
         replicated.forEach((epoch, key) -> {
             Connection connection = connectionsByEpoch.get(epoch);
             if (connection != null) {
-                connection.sampleSentOffset();
                 reportStatus(key, epoch, connection);
-            } else if (checkTimeout(Objects.requireNonNull(subscriptions.findLocal(key)), nowMicros)) {
-                reportClosed(epoch);
+                return;
+            }
+            Subscription partition = Objects.requireNonNull(subscriptions.findLocal(key));
+            if (checkTimeout(partition, nowMicros)) {
+                subscriptions.reportSilentConnection(partition);
             }
         });
     }

@@ -29,6 +29,7 @@ public final class EventStream {
 
     private volatile StreamState state = StreamState.OPENING;
     private volatile boolean socketBlocked;
+    private volatile long startOffset;
     private volatile long lastSentOffset;
     private volatile @Nullable PartitionGate gate;
     private Partition partition = Partition.ALL;
@@ -134,6 +135,11 @@ public final class EventStream {
         return hasSentEvent;
     }
 
+    /** Returns the offset after which the stream started, or 0 before its start. Thread-safe. */
+    long getStartOffset() {
+        return startOffset;
+    }
+
     /** Returns 0 before the first event. Thread-safe. */
     long getLastSentOffset() {
         return lastSentOffset;
@@ -209,6 +215,7 @@ public final class EventStream {
         this.matcher = matcher;
         this.consumerEpoch = consumerEpoch;
         position = afterOffset;
+        startOffset = afterOffset;
         sink.sendReady(consumerEpoch, afterOffset);
         heartbeatTimer.restart();
         startCatchUp();

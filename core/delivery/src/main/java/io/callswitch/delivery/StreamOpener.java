@@ -40,7 +40,7 @@ final class StreamOpener {
     private record UnmatchedRange(Filter filter, Partition partition, long afterOffset, long throughOffset) {}
 
     /** The offsets that a stream may start after, and the requested one in the feed's current numbering. */
-    private record Bounds(long floorOffset, long endOffset, OptionalLong requestedOffset) {}
+    private record Bounds(long floorOffset, long endOffset, OptionalLong requestedOffset, boolean offsetLost) {}
 
     /** A linearizable view of a subscription, which this stream has taken if {@code connected}. */
     private record SubscriptionView(Subscription subscription, Bounds bounds, boolean connected) {}
@@ -94,7 +94,10 @@ final class StreamOpener {
             return;
         }
         Subscription subscription = view.subscription();
-        Problem refusal = findRefusal(durable, subscription);
+        // Epoch 0 suggests a deletion, but a restored subscription from before its first connection has it too.
+        Problem refusal = subscription.consumerEpoch() == 0 && durable.consumer().resumedEpoch() > 0 && view.bounds().offsetLost()
+                ? createLostOffsetProblem(request.afterOffset().orElseThrow())
+                : findRefusal(durable, subscription);
         if (refusal != null) {
             refuseStream(refusal);
             return;
@@ -267,7 +270,8 @@ final class StreamOpener {
                         ? OptionalLong.empty()
                         : request.afterOffset().stream()
                                 .map(feed::translateOffset)
-                                .findFirst());
+                                .findFirst(),
+ hasLostOffset(feed));
     }
 
     private void readBounds(Feed feed, Consumer<Result<Bounds>> callback) {

@@ -49,6 +49,7 @@ final class InMemoryFeed implements Feed, Subscriptions {
     final List<Event> events = new ArrayList<>();
     final List<LiveCall> liveCalls = new ArrayList<>();
     long floorOffset;
+    long lostOffset = -1;
     boolean readsStalled;
     /** Is committed before each connect, and applied only with it. */
     Runnable entryBeforeConnect = () -> {};
@@ -117,6 +118,11 @@ final class InMemoryFeed implements Feed, Subscriptions {
     @Override
     public long getFloorOffset() {
         return floorOffset;
+    }
+
+    @Override
+    public boolean isOffsetLost(long offset) {
+        return offset == lostOffset;
     }
 
     @Override
@@ -259,6 +265,11 @@ final class InMemoryFeed implements Feed, Subscriptions {
             Consumer<Result<Subscription>> callback) {
         submitOperation(
                 key, Operation.newBuilder().setReport(Operations.createReport(consumerEpoch, status)), callback);
+    }
+
+    @Override
+    public void reportSilentConnection(Subscription partition) {
+        submitOperation(partition.key(), Operation.newBuilder().setReport(Operations.createSilenceReport(partition)), _ -> {});
     }
 
     @Override

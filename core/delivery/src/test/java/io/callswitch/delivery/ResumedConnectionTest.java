@@ -26,6 +26,15 @@ class ResumedConnectionTest {
     }
 
     @Test
+    void reportsALostOffsetIfTheRestoredSubscriptionHadNoConnection() {
+        node.runOnCore(() -> node.feed.delete(KEY, _ -> {}));
+        node.createSubscription(ALL);
+        node.feed.lostOffset = 3;
+
+        assertThat(connectInstance("first", firstEpoch).refusal.code()).isEqualTo(ErrorCode.CURSOR_EXPIRED);
+    }
+
+    @Test
     void resumesAfterAnAttemptWhoseReadyMessageWasLost() {
         connectInstance("first", firstEpoch).disconnect();
 

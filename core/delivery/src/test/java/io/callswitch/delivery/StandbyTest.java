@@ -24,6 +24,59 @@ class StandbyTest {
     private final TestGateway node = new TestGateway();
     private long attemptCount;
 
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void waitsForTheReconnectOfAnInstanceWithUnacknowledgedEvents(int resetCount) {
+        node.createSubscription(ALL);
+        RecordingSink active = connectBalanced("active", 0, /* standby= */ true);
+        RecordingSink standby = connectBalanced("standby", 0, /* standby= */ true);
+        node.publishEvents("sales", 3);
+
+        for (int count = 0; count < resetCount; count++) {
+            active.disconnect();
+            node.simulation.runFor(SECOND_MICROS);
+            var resumed = new ConsumerIdentity("active", ++attemptCount, "", /* standby= */ false, /* balanced= */ true);
+            active = node.openStream(new StreamRequest.Durable(KEY, resumed), OptionalLong.of(3));
+        }
+
+        assertThat(standby.offsets).isEmpty();
+        assertThat(active.ready).isTrue();
+    }
+
+    @Test
+    void takesThePartitionOfADisconnectedInstanceAtOnceIfEveryEventIsAcknowledged() {
+        node.createSubscription(ALL);
+        RecordingSink active = connectBalanced("active", 0, /* standby= */ true);
+        RecordingSink standby = connectBalanced("standby", 0, /* standby= */ true);
+        node.publishEvents("sales", 3);
+        node.acknowledge(new Acknowledgment.ThroughOffset(active.consumerEpoch, 3));
+
+        active.disconnect();
+        node.simulation.runFor(SECOND_MICROS / 2);
+
+        assertThat(standby.ready).isTrue();
+    }
+
+    @Test
+    void endsNoConnectionWhoseAcknowledgmentTheGatewayHadNotApplied() {
+        node.createSubscription(ALL);
+        RecordingSink active = connectBalanced("active", 0, /* standby= */ true);
+        node.runOnCore(() -> node.gateway.setDraining(true));
+        node.runUntil(active::hasEnded);
+        node.feed.commitWithoutApplying(() -> node.feed.applyOperation(
+                KEY,
+                Operation.newBuilder()
+                        .setAcknowledge(Operation.Acknowledge.newBuilder()
+                                .setConsumerEpoch(active.consumerEpoch)
+                                .setWallMicros(1))));
+
+        node.simulation.runFor(Subscriptions.SESSION_TIMEOUT_MICROS + 2 * SECOND_MICROS);
+        assertThat(node.feed.findLocal(KEY).holder().connection()).isNotNull();
+
+        node.simulation.runFor(Subscriptions.SESSION_TIMEOUT_MICROS);
+        assertThat(node.feed.findLocal(KEY).holder().connection()).isNull();
+    }
+
     @Test
     void waitsForTheConsumerToDisconnectAndThenStartsOneStandbyAtTheCursor() {
         node.createSubscription(ALL);

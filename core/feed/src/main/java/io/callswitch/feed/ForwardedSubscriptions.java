@@ -175,6 +175,14 @@ final class ForwardedSubscriptions implements Subscriptions {
     }
 
     @Override
+    public void reportSilentConnection(Subscription partition) {
+        var report = environment.network().getFormats().canWriteFormat3()
+                ? Operations.createSilenceReport(partition)
+                : Operations.createReport(partition.consumerEpoch(), null);
+        submit(createOperation(partition.key()).setReport(report), _ -> {});
+    }
+
+    @Override
     public void claimPartition(SubscriptionKey key, String instanceId, Runnable onFinished) {
         if (state.get().getSubscriptionTable().canClaim(key, instanceId)) {
             submit(createOperation(key).setClaimingInstanceId(instanceId), _ -> onFinished.run());
@@ -192,11 +200,12 @@ final class ForwardedSubscriptions implements Subscriptions {
         long nowMicros = environment.scheduler().getMonotonicMicros();
         for (String gatewayId : failedIds) {
             SessionTimers timers = timersByFailedGateway.computeIfAbsent(gatewayId, _ -> new SessionTimers());
-            connections.getConnections(gatewayId).forEach((epoch, key) -> {
-                if (timers.checkTimeout(Objects.requireNonNull(findLocal(key)), nowMicros)) {
-                    reportConnection(key, epoch, null, _ -> {});
+            for (SubscriptionKey key : connections.getConnections(gatewayId).values()) {
+                Subscription partition = Objects.requireNonNull(findLocal(key));
+                if (timers.checkTimeout(partition, nowMicros)) {
+                    reportSilentConnection(partition);
                 }
-            });
+            }
         }
     }
 

@@ -82,6 +82,9 @@ public interface Subscriptions {
             @Nullable ConnectionStatus status,
             Consumer<Result<Subscription>> callback);
 
+    /** Ends the connection of {@code partition}. In format 3, a balanced consumer keeps it if it has acknowledged since that view. */
+    void reportSilentConnection(Subscription partition);
+
     /** Makes {@code instanceId} the successor of a partition's consumer, if that evens out the instances' partition counts. */
     void claimPartition(SubscriptionKey key, String instanceId, Runnable onFinished);
 

@@ -89,7 +89,8 @@ public final class Assignments {
 
     static SubscriptionState.Builder applyReport(SubscriptionState current, Operation.Report report) {
         var changed = current.toBuilder();
-        if (!current.hasConnection() || current.getConsumerEpoch() != report.getConsumerEpoch()) {
+        if (!current.hasConnection() || current.getConsumerEpoch() != report.getConsumerEpoch()
+ || (report.hasLastAckMicros() && report.getLastAckMicros() != current.getLastAckMicros())) {
             return changed;
         }
         return report.hasStatus()

@@ -1,5 +1,6 @@
 package io.callswitch.feed.subscription;
 
+import io.callswitch.feed.Subscription;
 import io.callswitch.feed.ConnectCondition;
 import io.callswitch.feed.ConsumerIdentity;
 import io.callswitch.feed.SubscriptionKey;
@@ -44,6 +45,15 @@ public final class Operations {
             Operation.Connect.Builder connect, ConnectCondition condition) {
         condition.lastAckMicros().ifPresent(connect::setLastAckMicros);
         return connect.setMaxAckedOffset(condition.maxCursor());
+    }
+
+    /** Requires format 3. */
+    public static Operation.Report.Builder createSilenceReport(Subscription partition) {
+        var report = createReport(partition.consumerEpoch(), null);
+        ConnectionState connection = partition.holder().connection();
+        return connection != null && connection.getBalanced()
+                ? report.setLastAckMicros(partition.holder().lastAckMicros())
+                : report;
     }
 
     public static Operation.Report.Builder createReport(long consumerEpoch, @Nullable ConnectionStatus status) {
