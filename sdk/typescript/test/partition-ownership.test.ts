@@ -1,9 +1,10 @@
 import assert from "node:assert/strict";
 import type { ServerResponse } from "node:http";
+import type { AddressInfo } from "node:net";
 import { test } from "node:test";
 import { setTimeout } from "node:timers/promises";
 import { waitUntil } from "@callswitch/testing";
-import type { CallEvent, CallswitchClient, SubscriptionOptions } from "../src/index.js";
+import { type CallEvent, type CallswitchClient, consumeWithTickets, type SubscriptionOptions } from "../src/index.js";
 import { Latch } from "./support/latch.js";
 import { formatMessages, sendJson, sendProblem, startMockNode, startStream } from "./support/mock-node.js";
 import { listOffsets } from "./support/offsets.js";
@@ -246,4 +247,53 @@ test("consumes the added partitions of a subscription that was created again", a
   await consumer.stop();
 
   assert.deepEqual(partitions.sort(), [0, 1, 2, 3]);
+});
+
+test("names no epoch when it reconnects with the ticket of a standby", async (context) => {
+  const { requests, server } = await startMockNode(context, (response, request) => {
+    startStream(response, request);
+    response.end();
+  });
+
+  const consumer = consumeWithTickets(() => undefined, {
+    urls: [`http://127.0.0.1:${(server.address() as AddressInfo).port}`],
+    getTicketPath: () => Promise.resolve("/v1/subscriptions/billing/events?standby=true&ticket=t"),
+    onRetry: () => undefined,
+  });
+  await waitUntil("it reconnects", () => requests.length >= 2);
+  await consumer.stop();
+
+  assert.equal(requests[1]?.headers["callswitch-resume-epoch"], undefined);
+});
+
+test("resumes at the cursor if its own acknowledgment has moved that past its received events", async (context) => {
+  const { client } = await startMockNode(context, (response, request) => {
+    if (request.body) return sendJson(response);
+    if (request.url.searchParams.has("after_offset")) return sendProblem(response, 409, "cursor_conflict", "rejected");
+    startStream(response, request);
+    const isFirst = request.url.searchParams.get("attempt") === "1";
+    return isFirst ? response.end(formatEvents(0, 1)) : response.write(formatEvents(3, 4));
+  });
+  const lastEvent = new Latch();
+  const offsets: number[] = [];
+
+  const consumer = startConsumer(client, "serial", ({ offset }) => offsets.push(offset) === 2 && lastEvent.release());
+  await Promise.race([consumer.done, lastEvent.released]);
+
+  assert.deepEqual(offsets, [1, 4]);
+});
+
+test("stops extending the timeout of a stored offset's validation while the gateway answers nothing", async (context) => {
+  const { client } = await startMockNode(context, () => undefined);
+  const messages: string[] = [];
+
+  startConsumer(client, "serial", () => undefined, {
+    standby: false,
+    afterOffset: 5,
+    idleTimeoutMs: 20,
+    onRetry: ({ message }) => messages.push(message),
+  });
+  await waitUntil("six attempts have failed", () => messages.length >= 6);
+
+  assert.match(messages[5]!, /No response in 80 ms/);
 });

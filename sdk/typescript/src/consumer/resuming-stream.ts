@@ -2,12 +2,15 @@ import { CallswitchError, convertFailure } from "../errors.js";
 import type { CallEvent, ControlMessage } from "../generated/schemas.js";
 import { parseJson } from "../json.js";
 import { type Endpoints, SHORT_ATTEMPT_COUNT, SHORT_ATTEMPT_TIMEOUT_MS } from "../transport/endpoints.js";
+import { fetchResponse } from "../transport/http.js";
 import { appendQuery } from "../transport/paths.js";
 import { openEventStream, openWebSocketStream, type StreamReader } from "../transport/stream-readers.js";
 import { AttemptController, getBackoffMs, waitForDelay } from "../transport/timers.js";
 
 const MAX_BACKOFF_MS = 1000;
 const MAX_TIMEOUT_DOUBLINGS = 8;
+/** Further doublings require a gateway that answers other requests. */
+const UNCHECKED_TIMEOUT_DOUBLINGS = 2;
 const DEFAULT_IDLE_TIMEOUT_MS = 5000;
 /** With these, several short attempts fit into a failover of 3 s through a load balancer. */
 const SINGLE_URL_HEARTBEAT_MS = 500;
@@ -52,6 +55,19 @@ export interface StreamSink {
   onDisconnected(error: CallswitchError): void;
 }
 
+async function checkHealth(url: string, stopSignal: AbortSignal): Promise<boolean> {
+  const attempt = new AttemptController(stopSignal);
+  const request = { method: "GET", headers: {}, signal: attempt.signal } as const;
+  try {
+    await attempt.runWithTimeout(DEFAULT_IDLE_TIMEOUT_MS, () => fetchResponse(`${url}/healthz`, "", request));
+    return true;
+  } catch {
+    return false;
+  } finally {
+    attempt.close();
+  }
+}
+
 /** One sequence of events over successive connections, with no gap or repeat. */
 export class ResumingStream {
   /** The current connection, from its `ready` message until it fails. */
@@ -61,6 +77,8 @@ export class ResumingStream {
   #retryHintMs = 0;
   #openTimeoutCount = 0;
   #hasValidatedOffset = false;
+  /** Whether the cursor is known to be above `receivedOffset`. */
+  #resumesAtCursor = false;
   #requestTimeMs = 0;
   /** The connection that holds the partition while the gateway validates a loaded offset for the next one. */
   #retainedAttempt: AttemptController | undefined;
@@ -103,11 +121,18 @@ export class ResumingStream {
       const timedOut = attempt.signal.aborted;
       if (failure) attempt.close();
       else this.#retainedAttempt = attempt;
-      if (timedOut && this.receivedOffset !== undefined && !this.#isShortAttempt()) this.#openTimeoutCount++;
+      if (timedOut && this.receivedOffset !== undefined && !this.#isShortAttempt())
+        void this.#countOpenTimeout(url, stopSignal);
       this.connection = undefined;
       this.sink.onConnectionEnded();
       if (stopSignal.aborted) return;
       if (!failure) continue;
+      // This consumer's acknowledgment can move the cursor over events that its predecessor acknowledged by call.
+      if (failure.code === "cursor_conflict" && this.#hasValidatedOffset && !this.#resumesAtCursor) {
+        this.#resumesAtCursor = true;
+        continue;
+      }
+      this.#resumesAtCursor = false;
       if (!this.isTemporary(failure)) throw failure;
       // Only the end of a ticket is both temporary and `unauthorized`. That is no fault of the gateway.
       if (failure.code === "unauthorized") continue;
@@ -123,6 +148,13 @@ export class ResumingStream {
       if (timedOut) continue;
       await waitForDelay(Math.max(minDelayMs, getBackoffMs(this.#failureCount, MAX_BACKOFF_MS)), stopSignal);
     }
+  }
+
+  /** Counts a timeout that a long scan can explain, but not those of an outage. */
+  async #countOpenTimeout(url: string, stopSignal: AbortSignal): Promise<void> {
+    if (this.#hasValidatedOffset) return;
+    if (this.#openTimeoutCount < UNCHECKED_TIMEOUT_DOUBLINGS || (await checkHealth(url, stopSignal)))
+      this.#openTimeoutCount++;
   }
 
   #closeRetainedConnection(): void {
@@ -164,7 +196,7 @@ export class ResumingStream {
     // Resuming after the received events lets the gateway translate or refuse their offsets after a recovery.
     const createAttemptUrl = () =>
       appendQuery(url, {
-        after_offset: this.receivedOffset,
+        after_offset: this.#resumesAtCursor ? undefined : this.receivedOffset,
         heartbeat_ms: this.#usesShortTimeouts ? SINGLE_URL_HEARTBEAT_MS : undefined,
         movable: this.source.gateways.hasSingleUrl ? undefined : "true",
         instance_id: instance.id,
@@ -175,7 +207,9 @@ export class ResumingStream {
     // After a failed upgrade, the same request by HTTP gets the gateway's error.
     const reader = this.source.usesWebSocket ? await openWebSocketStream(createAttemptUrl(), signal) : undefined;
     const headers = { ...this.source.headers };
-    if (this.#consumerEpoch > 0) headers["callswitch-resume-epoch"] = String(this.#consumerEpoch);
+    // The path of a ticket can make every connection a standby, which resumes no epoch.
+    const isStandby = /[?&]standby=true(&|$)/.test(url);
+    if (this.#consumerEpoch > 0 && !isStandby) headers["callswitch-resume-epoch"] = String(this.#consumerEpoch);
     return reader ?? openEventStream(createAttemptUrl(), headers, signal);
   }
 
@@ -199,6 +233,7 @@ export class ResumingStream {
         this.connection = { url, consumerEpoch: message.consumer_epoch, afterOffset: message.after_offset };
         if (this.sink.loadOffset && this.receivedOffset === undefined) return;
         this.#hasValidatedOffset = true;
+        this.#resumesAtCursor = false;
         offset = this.receivedOffset ??= message.after_offset;
         this.sink.onConnected(this.connection, this.#requestTimeMs);
       } else if (message.type === "standby") {

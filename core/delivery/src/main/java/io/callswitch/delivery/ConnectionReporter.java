@@ -53,7 +53,8 @@ final class ConnectionReporter {
 
         /** Returns whether this or an earlier connection may have sent an event after {@code cursor}, which a standby would repeat. */
         boolean hasBacklog(long cursor) {
-            return cursor < Math.max(stream.getStartOffset(), stream.getLastSentOffset()) || sampledStatus.getSocketBlocked();
+            return cursor < Math.max(stream.getStartOffset(), stream.getLastSentOffset())
+                    || sampledStatus.getSocketBlocked();
         }
     }
 

@@ -95,7 +95,9 @@ final class StreamOpener {
         }
         Subscription subscription = view.subscription();
         // Epoch 0 suggests a deletion, but a restored subscription from before its first connection has it too.
-        Problem refusal = subscription.consumerEpoch() == 0 && durable.consumer().resumedEpoch() > 0 && view.bounds().offsetLost()
+        Problem refusal = subscription.consumerEpoch() == 0
+                        && durable.consumer().resumedEpoch() > 0
+                        && view.bounds().offsetLost()
                 ? createLostOffsetProblem(request.afterOffset().orElseThrow())
                 : findRefusal(durable, subscription);
         if (refusal != null) {
@@ -271,7 +273,7 @@ final class StreamOpener {
                         : request.afterOffset().stream()
                                 .map(feed::translateOffset)
                                 .findFirst(),
- hasLostOffset(feed));
+                hasLostOffset(feed));
     }
 
     private void readBounds(Feed feed, Consumer<Result<Bounds>> callback) {

@@ -269,7 +269,8 @@ final class InMemoryFeed implements Feed, Subscriptions {
 
     @Override
     public void reportSilentConnection(Subscription partition) {
-        submitOperation(partition.key(), Operation.newBuilder().setReport(Operations.createSilenceReport(partition)), _ -> {});
+        submitOperation(
+                partition.key(), Operation.newBuilder().setReport(Operations.createSilenceReport(partition)), _ -> {});
     }
 
     @Override

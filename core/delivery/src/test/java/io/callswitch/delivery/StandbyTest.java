@@ -35,7 +35,8 @@ class StandbyTest {
         for (int count = 0; count < resetCount; count++) {
             active.disconnect();
             node.simulation.runFor(SECOND_MICROS);
-            var resumed = new ConsumerIdentity("active", ++attemptCount, "", /* standby= */ false, /* balanced= */ true);
+            var resumed =
+                    new ConsumerIdentity("active", ++attemptCount, "", /* standby= */ false, /* balanced= */ true);
             active = node.openStream(new StreamRequest.Durable(KEY, resumed), OptionalLong.of(3));
         }
 

@@ -89,8 +89,9 @@ public final class Assignments {
 
     static SubscriptionState.Builder applyReport(SubscriptionState current, Operation.Report report) {
         var changed = current.toBuilder();
-        if (!current.hasConnection() || current.getConsumerEpoch() != report.getConsumerEpoch()
- || (report.hasLastAckMicros() && report.getLastAckMicros() != current.getLastAckMicros())) {
+        if (!current.hasConnection()
+                || current.getConsumerEpoch() != report.getConsumerEpoch()
+                || (report.hasLastAckMicros() && report.getLastAckMicros() != current.getLastAckMicros())) {
             return changed;
         }
         return report.hasStatus()

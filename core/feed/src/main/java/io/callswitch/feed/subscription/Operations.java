@@ -1,8 +1,8 @@
 package io.callswitch.feed.subscription;
 
-import io.callswitch.feed.Subscription;
 import io.callswitch.feed.ConnectCondition;
 import io.callswitch.feed.ConsumerIdentity;
+import io.callswitch.feed.Subscription;
 import io.callswitch.feed.SubscriptionKey;
 import io.callswitch.feed.proto.ConnectionState;
 import io.callswitch.feed.proto.ConnectionStatus;
