@@ -1,5 +1,6 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import { setTimeout } from "node:timers/promises";
 import type { Call, Signal } from "@callswitch/sdk";
 import { countPartitionsByInstance, waitUntil } from "@callswitch/testing";
 import { startFixture } from "../support/test-fixture.js";
@@ -55,6 +56,19 @@ test("repeats the menu once, then transfers to the operator", async () => {
   await caller.hearMenu();
   await caller.sendSignal({ type: "dtmf", digit: "9" });
   assert.equal(await caller.waitForQueue(), "operator");
+});
+
+test("ignores a digit that was pressed in another queue", async () => {
+  const { call_id, leg_id } = await client.createCall({ type: "incoming", trunk: "manual", to: "800", queue: "ivr" });
+  await client.sendCommand(call_id, { type: "answer", leg_id });
+  await client.sendSignal(call_id, { type: "dtmf", digit: "1", leg_id, signal_sequence: 1 });
+
+  await client.sendCommand(call_id, { type: "enqueue", queue: "assistant" });
+  // The assistant reconciles its calls every 5 s.
+  await setTimeout(8000);
+
+  assert.ok((await client.getJournal(call_id)).every(({ type }) => type !== "call.split"));
+  await client.sendCommand(call_id, { type: "hangup" });
 });
 
 test("transfers by a digit that is pressed during the menu", async () => {

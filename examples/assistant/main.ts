@@ -55,7 +55,9 @@ async function reconcileCall(callId: string): Promise<void> {
   const requestIds = new Set(journal.map((event) => event.request_id));
   const startIndex = journal.findLastIndex(({ type }) => type === "leg.hangup" || type === "leg.role_changed") + 1;
   for (const event of journal.slice(startIndex)) {
-    if (!requestIds.has(formatRequestId(event))) await handleEvent(event).catch(handleRequestError);
+    // The journal also has the events that the subscription's filter omits.
+    if (event.queue === NAME && !requestIds.has(formatRequestId(event)))
+      await handleEvent(event).catch(handleRequestError);
   }
 }
 

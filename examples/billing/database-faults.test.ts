@@ -66,3 +66,15 @@ test("an instance whose database connections get no answer exits, and another on
   await assert.rejects(isolated.waitForOutput(bill), /exited with status 1.*timeout/s);
   await startExample("billing", [], environment).waitForOutput(bill);
 });
+
+test("billing exits if its database loses bills while it runs", async (context) => {
+  const { database, environment } = await startDatabase(context, "live-rollback");
+  const billing = startExample("billing", [], environment);
+  await billing.waitForOutput(await createEndedLeg());
+  await database.query("CREATE TABLE progress_copy AS TABLE progress");
+  await billing.waitForOutput(await createEndedLeg());
+
+  await database.query("TRUNCATE progress, bills, totals; INSERT INTO progress TABLE progress_copy");
+
+  await assert.rejects(billing.waitForOutput(await createEndedLeg()), /has lost bills/);
+});

@@ -26,6 +26,8 @@ await client.createSubscription(SUBSCRIPTION, {
   order: "call",
 });
 if (isAfterRestore) await replaceExpiredOffsets();
+/** The highest offset that the database has confirmed for each partition since its assignment. */
+const confirmedOffsets = new Map<number, number>();
 const heldPartitions = new Set<PartitionContext>();
 const consumer = client.consumeSubscriptionBatches(
   SUBSCRIPTION,
@@ -85,7 +87,9 @@ async function loadOffset(partition: number, cursor: number): Promise<number> {
      RETURNING processed_offset`,
     [formatProgressKey(partition), cursor],
   );
-  return Number(rows[0]!.processed_offset);
+  const offset = Number(rows[0]!.processed_offset);
+  confirmedOffsets.set(partition, offset);
+  return offset;
 }
 
 async function saveBills(partition: number, throughOffset: number, events: CallEvent[]): Promise<void> {
@@ -103,7 +107,11 @@ async function saveBills(partition: number, throughOffset: number, events: CallE
         estimated,
       };
     });
-  const parameters = [formatProgressKey(partition), throughOffset, JSON.stringify(bills), isAfterRestore];
-  const { rows } = await database.query<{ leg_id: string; talk_ms: string }>(SAVE_BILLS, parameters);
-  for (const { leg_id, talk_ms } of rows) console.log(`Billed ${leg_id}: ${talk_ms} ms`);
+  const minOffset = confirmedOffsets.get(partition)!;
+  const parameters = [formatProgressKey(partition), throughOffset, JSON.stringify(bills), isAfterRestore, minOffset];
+  const { rows } = await database.query<{ leg_id: string | null; talk_ms: string }>(SAVE_BILLS, parameters);
+  if (rows.length === 0)
+    throw new Error(`The database has lost bills: the offset of partition ${partition} is now below ${minOffset}.`);
+  confirmedOffsets.set(partition, Math.max(confirmedOffsets.get(partition)!, throughOffset));
+  for (const { leg_id, talk_ms } of rows) if (leg_id) console.log(`Billed ${leg_id}: ${talk_ms} ms`);
 }

@@ -1,7 +1,8 @@
 -- Stores the bills $3, and advances the offset of the partition $1 to $2. If $4 is true, it skips legs that have a bill.
+-- If the stored offset is below $5, it changes nothing and returns no row.
 -- It is one statement, so it holds no lock while it waits for a client that may be dead or frozen.
 WITH previous AS (
-  SELECT processed_offset FROM progress WHERE subscription = $1 FOR UPDATE
+  SELECT processed_offset FROM progress WHERE subscription = $1 AND processed_offset >= $5 FOR UPDATE
 ), advanced AS (
   UPDATE progress SET processed_offset = $2 WHERE subscription = $1 AND $2 > (TABLE previous)
 ), billed AS (
@@ -18,4 +19,4 @@ WITH previous AS (
   ON CONFLICT (number) DO UPDATE
   SET leg_count = totals.leg_count + excluded.leg_count, talk_ms = totals.talk_ms + excluded.talk_ms
 )
-SELECT leg_id, talk_ms FROM billed
+SELECT leg_id, talk_ms FROM previous LEFT JOIN billed ON true
