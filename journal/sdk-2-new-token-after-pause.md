@@ -1,7 +1,8 @@
-# A resumed gateway answers 401 to a token that was created during its pause
+# A resumed gateway answered 401 to a token that was created during its pause
 
 - **Found by:** an independent test of the SDKs (a model).
 - **Symptom:** Four or five of 12 consumers with a valid token ended with `unauthorized`.
-- **Cause:** `TokenLoader` decides on a tick whether the node knows every token, from a status that dates from before the pause.
-- **Fix:** None yet. One attempt answered 503 to an unknown token after 500 ms without a tick, until the node had applied the highest version that a majority of the controller's voters reported. It passed in simulation, but was not verified on a real cluster.
-- **Test:** `StaleNodeTest`, as an expected failure.
+- **Cause:** Whether the node knew every token was computed on a tick, from a status that dated from before the pause.
+- **Fix:** Each request checks a deadline of 500 ms after the last tick. After a longer gap, an unknown token gets 503 until a majority of the controller's voters has answered a new query, and the node has applied the highest reported version. A running node whose controller replica lags is not covered.
+- **Cost:** An invalid token gets 503 instead of 401 just after a pause, and for as long as the controller then lacks a majority.
+- **Test:** `StaleNodeTest`.

@@ -3,6 +3,7 @@ package io.callswitch.controller;
 import io.callswitch.protocol.Groups;
 import io.callswitch.replication.ReplicatedLog;
 import io.callswitch.replication.Replication;
+import io.callswitch.runtime.Scheduler;
 
 /**
  * Passes the replica's tokens to the {@link TokenRegistry}, except while this node may hold outdated ones: from its start or
@@ -17,6 +18,9 @@ final class TokenLoader {
     private final ControllerReplica replica;
     private final ReportCollector collector;
     private final TokenRegistry tokens;
+    private final Scheduler scheduler;
+    private final PauseDetector pauseDetector;
+    private boolean complete = true;
     private boolean caughtUp;
     private boolean comparing;
     private long nextComparisonMicros = Long.MAX_VALUE;
@@ -26,6 +30,7 @@ final class TokenLoader {
 
     TokenLoader(
             String nodeId,
+            Scheduler scheduler,
             Replication replication,
             ControllerReplica replica,
             ReportCollector collector,
@@ -35,6 +40,8 @@ final class TokenLoader {
         this.replica = replica;
         this.collector = collector;
         this.tokens = tokens;
+        this.scheduler = scheduler;
+        pauseDetector = new PauseDetector(replication, replica, collector);
     }
 
     void onStateChanged() {
@@ -61,7 +68,10 @@ final class TokenLoader {
         } else if (!caughtUp) {
             compareVersions(nowMicros);
         }
-        tokens.setComplete(current || (tokens.isComplete() && caughtUp && online));
+        complete = current || (complete && caughtUp && online);
+        pauseDetector.update(nowMicros);
+        long deadlineMicros = complete ? pauseDetector.getDeadlineMicros() : Long.MIN_VALUE;
+        tokens.setCompletenessCheck(() -> scheduler.getMonotonicMicros() < deadlineMicros);
     }
 
     /** Restored directories differ in their versions, and each must accept the request that recovers them. */

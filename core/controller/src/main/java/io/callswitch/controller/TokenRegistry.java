@@ -13,6 +13,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -23,7 +24,7 @@ public final class TokenRegistry {
     private final List<Consumer<String>> revocationListeners = new CopyOnWriteArrayList<>();
     private volatile Map<ByteString, TokenRecord> tokensByHash = Map.of();
     private volatile boolean loaded;
-    private volatile boolean complete = true;
+    private volatile BooleanSupplier completenessCheck = () -> true;
 
     /** Returns what is stored for {@code secret}, which must be random, since its hash has no salt. */
     public static TokenRecord createRecord(
@@ -45,11 +46,12 @@ public final class TokenRegistry {
 
     /** Returns false while the node may have missed the creation of a token, so that an unknown one may be valid. */
     public boolean isComplete() {
-        return complete;
+        return completenessCheck.getAsBoolean();
     }
 
-    void setComplete(boolean complete) {
-        this.complete = complete;
+    /** Any thread may call {@code completenessCheck}. */
+    void setCompletenessCheck(BooleanSupplier completenessCheck) {
+        this.completenessCheck = completenessCheck;
     }
 
     void markUnloaded() {

@@ -78,7 +78,6 @@ class StaleNodeTest {
     }
 
     @Test
-    @ExpectedFailure(bug = "sdk-2", message = "rejects the new token")
     void rejectsNoTokenThatWasCreatedDuringItsPause() {
         TokenRegistry tokens = getTokens(6);
         cluster.getMachine(6).pause();
@@ -89,6 +88,8 @@ class StaleNodeTest {
         assertThat(tokens.isComplete() && tokens.authenticate("new") == null)
                 .as("rejects the new token")
                 .isFalse();
+        cluster.simulation.runUntil(tokens::isComplete, 20_000_000);
+        assertThat(tokens.authenticate("new")).isNotNull();
     }
 
     private TokenRegistry getTokens(int number) {

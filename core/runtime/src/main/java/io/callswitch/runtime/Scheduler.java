@@ -6,7 +6,7 @@ import java.util.stream.IntStream;
 
 /**
  * One logical thread with its time and randomness. The thread runs in cycles: it handles the inputs that are ready,
- * runs the end-of-cycle tasks and then flushes its sockets. Only {@link #execute} may be called from another thread.
+ * runs the end-of-cycle tasks and then flushes its sockets. Only {@link #execute} and {@link #getMonotonicMicros} may be called from another thread.
  *
  * <p>An exception that escapes a task stops the node and keeps its data.
  */
