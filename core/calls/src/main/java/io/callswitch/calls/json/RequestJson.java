@@ -36,7 +36,7 @@ public final class RequestJson {
 
     /** Returns the JSON object in {@code body}, or throws {@link ProblemException}. */
     public static JsonNode parseObject(byte[] body) {
-        requireWithinSizeLimit(body);
+        requireWithinSizeLimit(body.length);
         JsonNode node = parseValue(body, 0, body.length);
         if (!node.isObject()) {
             throw createNotAnObject();
@@ -44,11 +44,11 @@ public final class RequestJson {
         return node;
     }
 
-    static void requireWithinSizeLimit(byte[] body) {
-        if (body.length > CallLimits.MAX_REQUEST_BYTES) {
+    static void requireWithinSizeLimit(int byteCount) {
+        if (byteCount > CallLimits.MAX_REQUEST_BYTES) {
             throw new ProblemException(
                     ErrorCode.REQUEST_TOO_LARGE,
-                    "The request has " + body.length + " bytes, and the limit is " + CallLimits.MAX_REQUEST_BYTES
+                    "The request has " + byteCount + " bytes, and the limit is " + CallLimits.MAX_REQUEST_BYTES
                             + ".");
         }
     }

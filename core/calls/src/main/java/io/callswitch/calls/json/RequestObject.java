@@ -59,13 +59,22 @@ public final class RequestObject {
 
     /** Returns the JSON object in {@code body}, or throws {@link ProblemException}. */
     public static RequestObject parseBody(byte[] body) {
-        RequestJson.requireWithinSizeLimit(body);
+        RequestJson.requireWithinSizeLimit(body.length);
+        return parseObject(body, 1);
+    }
+
+    /** Parses an object that encloses a body, and counts toward neither of its limits. See {@link #requireBody}. */
+    public static RequestObject parseMessage(byte[] message) {
+        return parseObject(message, 0);
+    }
+
+    private static RequestObject parseObject(byte[] body, int depth) {
         var input = new JsonScanner(body);
         if (input.peekToken() != '{') {
             RequestJson.parseValue(body, 0, body.length);
             throw RequestJson.createNotAnObject();
         }
-        var object = new RequestObject(input, 1);
+        var object = new RequestObject(input, depth);
         input.requireEnd();
         return object;
     }
@@ -99,6 +108,9 @@ public final class RequestObject {
         if (body == null) {
             throw RequestJson.createNotAnObject();
         }
+        int bodyBytes = getOffset(index, VALUE_END) - getOffset(index, VALUE_START);
+        RequestJson.requireWithinSizeLimit(bodyBytes);
+        RequestJson.requireWithinSizeLimit(bytes.length - bodyBytes);
         return body;
     }
 

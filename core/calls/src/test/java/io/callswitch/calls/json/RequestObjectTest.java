@@ -1,5 +1,6 @@
 package io.callswitch.calls.json;
 
+import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -53,6 +54,22 @@ class RequestObjectTest {
     void limitsTheNestingDepth(String opening, String closing) {
         assertThat(parseNested(opening, closing, 31).hasValue("a")).isTrue();
         assertThatThrownBy(() -> parseNested(opening, closing, 32)).hasMessageContaining("nesting depth exceeds 32");
+    }
+
+    @Test
+    void appliesTheLimitsOfABodyInsideAMessage() {
+        String nested = "{\"a\":".repeat(32) + "1" + "}".repeat(32);
+        String large = "{\"a\":\"" + "x".repeat(65_536 - 8) + "\"}";
+
+        assertThat(parseEnclosedBody(nested).hasValue("a")).isTrue();
+        assertThat(parseEnclosedBody(large).hasValue("a")).isTrue();
+        assertThatThrownBy(() -> parseEnclosedBody("{\"a\":" + nested + "}")).hasMessageContaining("exceeds 32");
+        assertThatThrownBy(() -> parseEnclosedBody(large.replace(":", ": "))).hasMessageContaining("65537 bytes");
+    }
+
+    private static RequestObject parseEnclosedBody(String body) {
+        return RequestObject.parseMessage(("{\"id\":1,\"command\":" + body + "}").getBytes(StandardCharsets.UTF_8))
+                .requireBody("command");
     }
 
     private static RequestObject parseNested(String opening, String closing, int depth) {

@@ -170,7 +170,7 @@ final class CommandSocket implements StreamListener {
 
         Runnable parseRequest() {
             try {
-                return prepareRequest(RequestObject.parseBody(json));
+                return prepareRequest(RequestObject.parseMessage(json));
             } catch (ProblemException exception) {
                 return () -> refuseMessage(exception.getProblem());
             } catch (RuntimeException exception) {
