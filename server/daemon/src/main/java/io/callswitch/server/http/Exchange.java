@@ -117,8 +117,8 @@ public final class Exchange {
 
     /** Writes this request, and later its status, to the {@link AuditLog}. Call it before the action starts. */
     public void startAudit() {
-        audited = true;
         AuditLog.logRequest(request, getPrincipal(), connection.getClientAddress());
+        audited = true;
     }
 
     private void auditResponse(int status) {

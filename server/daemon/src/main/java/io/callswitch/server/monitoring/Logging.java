@@ -1,6 +1,6 @@
 package io.callswitch.server.monitoring;
 
-import ch.qos.logback.classic.AsyncAppender;
+import io.callswitch.server.http.LogQueue;
 import ch.qos.logback.classic.Logger;
 import ch.qos.logback.classic.LoggerContext;
 import ch.qos.logback.classic.spi.ILoggingEvent;
@@ -16,8 +16,6 @@ import org.slf4j.event.Level;
 
 /** Writes the process's log to standard error, one JSON object per line. */
 public final class Logging {
-    private static final int MAX_QUEUED_RECORDS = 4096;
-
     private Logging() {}
 
     /** Replaces the current log configuration. A blocked standard error drops records and never stalls the caller. */
@@ -31,10 +29,8 @@ public final class Logging {
         console.setTarget("System.err");
         console.setEncoder(encoder);
         console.start();
-        var queue = new AsyncAppender();
+        var queue = new LogQueue();
         queue.setContext(context);
-        queue.setQueueSize(MAX_QUEUED_RECORDS);
-        queue.setNeverBlock(true);
         queue.addAppender(console);
         queue.start();
         Logger root = context.getLogger(Logger.ROOT_LOGGER_NAME);
