@@ -70,6 +70,14 @@ class CommandLineTest {
     }
 
     @Test
+    void refusesAFilterOptionWithNoValue() {
+        runJsonCommand("call", "originate", "to=busy");
+
+        assertThat(runCommand("tail", "--agent-ids", ",", "--start=earliest", "--count=1").errors())
+                .contains("--agent-ids needs at least one value");
+    }
+
+    @Test
     void runsTheReadmeTutorial() throws IOException {
         var readme = Files.readString(Path.of("../../README.md"));
         var block = readme.substring(readme.indexOf("```bash") + "```bash".length());

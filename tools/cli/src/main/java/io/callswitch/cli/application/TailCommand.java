@@ -1,5 +1,8 @@
 package io.callswitch.cli.application;
 
+import picocli.CommandLine.Model.OptionSpec;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Spec;
 import io.callswitch.cli.support.CommandException;
 import io.callswitch.cli.support.ConnectionOptions;
 import io.callswitch.cli.support.Output;
@@ -77,12 +80,20 @@ public final class TailCommand implements Runnable {
     @Mixin
     private Output output;
 
+    @Spec
+    private CommandSpec spec;
+
     private long eventCount;
 
     @Override
     public void run() {
         if ((maxEventCount != null && maxEventCount < 1) || (afterOffset != null && afterOffset < 0)) {
             throw new CommandException("--count must be at least 1, and --after-offset at least 0.");
+        }
+        for (OptionSpec option : spec.commandLine().getParseResult().matchedOptions()) {
+            if (option.getValue() instanceof List<?> values && values.isEmpty()) {
+                throw new CommandException(option.longestName() + " needs at least one value.");
+            }
         }
         try (CallswitchClient client = connection.createClient()) {
             var consumer = new CompletableFuture<EventConsumer>();
