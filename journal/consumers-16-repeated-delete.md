@@ -1,7 +1,8 @@
-# A deletion behind nginx is reported as rejected (open)
+# A deletion behind nginx was reported as rejected
 
 - **Found by:** an independent test of consumers (a model).
 - **Symptom:** A gateway died before its response, and the SDK reported `subscription_not_found`.
 - **Cause:** nginx repeats a `DELETE` on the next gateway.
-- **Fix:** None yet.
-- **Test:** The expected failure in `deployments.test.ts`.
+- **Fix:** Both SDKs read the subscription first. If it existed and the deletion finds none, they return what they read. Disabling nginx's repeats was rejected, since it also ends the failover of other requests.
+- **Cost:** One more request for each deletion. Two concurrent deletions can both succeed.
+- **Test:** `deployments.test.ts` and `SubscriptionRequestsTest`.

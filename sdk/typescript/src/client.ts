@@ -172,7 +172,14 @@ export class CallswitchClient {
 
   /** Deletes a subscription and stops its consumer. It is not retried after an unknown outcome. */
   async deleteSubscription(name: string, options?: RequestOptions): Promise<api.Subscription> {
-    return this.sendRequest("DELETE", formatResourcePath("subscriptions", name), undefined, options);
+    // A proxy may repeat a DELETE, so only an earlier read shows that the subscription was absent.
+    const existing = await this.getSubscription(name, options);
+    try {
+      return await this.sendRequest("DELETE", formatResourcePath("subscriptions", name), undefined, options);
+    } catch (error) {
+      if (error instanceof CallswitchError && error.code === "subscription_not_found") return existing;
+      throw error;
+    }
   }
 
   /** Returns a ticket whose `path` lets a browser stream the events that match `filter`. See `consumeWithTickets`. */

@@ -14,22 +14,18 @@ test("the manual's getTicketPath fails at a server error, so that the consumer r
   await assert.rejects(async () => (runInNewContext(source, { fetch }) as () => Promise<string>)(), /502/);
 });
 
-testExpectedFailure(
-  "a deletion that a proxy has repeated is not reported as rejected",
-  { bug: "consumers-16", message: "The deletion took effect" },
-  async (context) => {
-    // The response to a DELETE is that of the proxy's second attempt.
-    const { client } = await startMockNode(context, (response) =>
-      response.req.method === "DELETE"
-        ? sendProblem(response, 404, "subscription_not_found", "rejected")
-        : sendJson(response),
-    );
+test("a deletion that a proxy has repeated is not reported as rejected", async (context) => {
+  // The response to a DELETE is that of the proxy's second attempt.
+  const { client } = await startMockNode(context, (response) =>
+    response.req.method === "DELETE"
+      ? sendProblem(response, 404, "subscription_not_found", "rejected")
+      : sendJson(response),
+  );
 
-    const outcome = await client.deleteSubscription("billing").catch((error: CallswitchError) => error.outcome);
+  const outcome = await client.deleteSubscription("billing").catch((error: CallswitchError) => error.outcome);
 
-    assert.notEqual(outcome, "rejected", "The deletion took effect");
-  },
-);
+  assert.notEqual(outcome, "rejected", "The deletion took effect");
+});
 
 testExpectedFailure(
   "a consumer with several URLs connects to a gateway of release 0.1.0",

@@ -78,7 +78,8 @@ public final class Controller implements ClusterView {
                 replication,
                 (nodeId, probe) ->
                         sendMessage(nodeId, ControllerMessage.newBuilder().setHealthProbe(probe)));
-        tokenLoader = new TokenLoader(environment.nodeId(), environment.scheduler(), replication, replica, collector, tokens);
+        tokenLoader =
+                new TokenLoader(environment.nodeId(), environment.scheduler(), replication, replica, collector, tokens);
         peers = new PeerAvailability(environment, replication, settings);
         local = new LocalAvailability(
                 environment,

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.callswitch.protocol.Result;
 import io.callswitch.protocol.proto.Scope;
 import io.callswitch.protocol.proto.TokenRecord;
-import io.callswitch.testing.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;

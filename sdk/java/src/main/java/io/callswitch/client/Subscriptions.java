@@ -1,5 +1,6 @@
 package io.callswitch.client;
 
+import io.callswitch.client.model.CallswitchException;
 import io.callswitch.client.model.Filter;
 import io.callswitch.client.model.Subscription;
 import io.callswitch.client.transport.Paths;
@@ -70,7 +71,14 @@ public final class Subscriptions {
     }
 
     public CompletableFuture<JsonNode> deleteSubscription(String name) {
-        return client.sendGatewayRequest("DELETE", formatPath(name), null);
+        String path = formatPath(name);
+        // A proxy may repeat a DELETE, so only an earlier read shows that the subscription was absent.
+        return client.sendGatewayRequest("GET", path, null)
+                .thenCompose(existing -> client.sendGatewayRequest("DELETE", path, null)
+                        .exceptionallyCompose(failure -> failure instanceof CallswitchException exception
+                                        && exception.getCode().equals("subscription_not_found")
+                                ? CompletableFuture.completedFuture(existing)
+                                : CompletableFuture.failedFuture(failure)));
     }
 
     private CompletableFuture<List<Subscription>> readPages(

@@ -73,7 +73,8 @@ class CommandLineTest {
     void refusesAFilterOptionWithNoValue() {
         runJsonCommand("call", "originate", "to=busy");
 
-        assertThat(runCommand("tail", "--agent-ids", ",", "--start=earliest", "--count=1").errors())
+        assertThat(runCommand("tail", "--agent-ids", ",", "--start=earliest", "--count=1")
+                        .errors())
                 .contains("--agent-ids needs at least one value");
     }
 

@@ -48,8 +48,7 @@ public final class RequestJson {
         if (byteCount > CallLimits.MAX_REQUEST_BYTES) {
             throw new ProblemException(
                     ErrorCode.REQUEST_TOO_LARGE,
-                    "The request has " + byteCount + " bytes, and the limit is " + CallLimits.MAX_REQUEST_BYTES
-                            + ".");
+                    "The request has " + byteCount + " bytes, and the limit is " + CallLimits.MAX_REQUEST_BYTES + ".");
         }
     }
 

@@ -31,7 +31,7 @@ public final class Paths {
     public static QueryStringEncoder createQuery(String path, Filter filter) {
         validateQueryFilter(filter);
         var query = new QueryStringEncoder(path);
-        filter.toMap().forEach((name, values) -> values.forEach(value -> query.addParam(name, value)));
+        filter.toMap().forEach((name, values) -> query.addParam(name, String.join(",", values)));
         return query;
     }
 }

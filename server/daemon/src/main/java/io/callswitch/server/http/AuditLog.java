@@ -1,7 +1,7 @@
 package io.callswitch.server.http;
 
-import io.callswitch.protocol.ProblemException;
 import io.callswitch.protocol.ErrorCode;
+import io.callswitch.protocol.ProblemException;
 import io.callswitch.server.auth.Principal;
 import io.netty.handler.codec.http.QueryStringEncoder;
 import java.nio.charset.StandardCharsets;
@@ -20,7 +20,8 @@ public final class AuditLog {
 
     static void logRequest(Request request, Principal principal, String clientAddress) {
         if (!LogQueue.hasAuditCapacity()) {
-            throw new ProblemException(ErrorCode.UNAVAILABLE, "This node cannot log the request, because its standard error is blocked.");
+            throw new ProblemException(
+                    ErrorCode.UNAVAILABLE, "This node cannot log the request, because its standard error is blocked.");
         }
         String body =
                 new String(request.body(), 0, Math.min(request.body().length, MAX_BODY_BYTES), StandardCharsets.UTF_8);

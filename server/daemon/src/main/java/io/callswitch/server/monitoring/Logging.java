@@ -1,6 +1,5 @@
 package io.callswitch.server.monitoring;
 
-import io.callswitch.server.http.LogQueue;
 import ch.qos.logback.classic.Logger;
 import ch.qos.logback.classic.LoggerContext;
 import ch.qos.logback.classic.spi.ILoggingEvent;
@@ -10,6 +9,7 @@ import ch.qos.logback.core.LayoutBase;
 import ch.qos.logback.core.encoder.LayoutWrappingEncoder;
 import io.callswitch.server.http.AuditLog;
 import io.callswitch.server.http.Json;
+import io.callswitch.server.http.LogQueue;
 import java.nio.charset.StandardCharsets;
 import org.slf4j.LoggerFactory;
 import org.slf4j.event.Level;

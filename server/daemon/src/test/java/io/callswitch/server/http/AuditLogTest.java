@@ -63,7 +63,11 @@ class AuditLogTest {
 
         assertThat(acceptedCount).hasPositiveValue();
         assertThat(refusal).hasMessageContaining("standard error is blocked");
-        await().atMost(Duration.ofMinutes(1)).untilAsserted(() -> assertThat(output.toString(UTF_8).lines().filter(line -> line.contains("Administrative")).count())
-                .isEqualTo(2L * acceptedCount.get()));
+        await().atMost(Duration.ofMinutes(1))
+                .untilAsserted(() -> assertThat(output.toString(UTF_8)
+                                .lines()
+                                .filter(line -> line.contains("Administrative"))
+                                .count())
+                        .isEqualTo(2L * acceptedCount.get()));
     }
 }

@@ -1,8 +1,5 @@
 package io.callswitch.cli.application;
 
-import picocli.CommandLine.Model.OptionSpec;
-import picocli.CommandLine.Model.CommandSpec;
-import picocli.CommandLine.Spec;
 import io.callswitch.cli.support.CommandException;
 import io.callswitch.cli.support.ConnectionOptions;
 import io.callswitch.cli.support.Output;
@@ -20,7 +17,10 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Model.OptionSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
 
 /** Follows events. */
 @Command(name = "tail", description = "Print events as they happen, until Ctrl-C.")
