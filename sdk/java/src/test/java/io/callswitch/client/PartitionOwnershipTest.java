@@ -40,6 +40,19 @@ class PartitionOwnershipTest extends ScriptedCluster {
     }
 
     @Test
+    void resumesAtACursorThatHasPassedItsReceivedEvents() throws Exception {
+        var consumer = builder.ackInterval(NO_PERIODIC_ACKS).start(this::recordEvent);
+        handleFirstEvent(consumer).disconnect();
+
+        takeStreamRequest().respondWithProblem(409, "cursor_conflict", "rejected");
+
+        Exchange reconnect = takeStreamRequest();
+        assertThat(reconnect.request().uri()).doesNotContain("after_offset");
+        reconnect.startStream(8, 3).sendMessages(formatEvent(4));
+        waitUntil(() -> consumer.getProcessedOffset() == 4);
+    }
+
+    @Test
     void stopsAtARefusedAcknowledgmentBeforeItReadsTheSupersededMessage() throws Exception {
         var consumer = builder.transport(StreamTransport.SSE).start(this::recordEvent);
         Exchange stream = first.takeRequest().startStream(7, 0);

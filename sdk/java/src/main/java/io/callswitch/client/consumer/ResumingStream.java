@@ -57,6 +57,7 @@ final class ResumingStream implements MessageConnection.Listener {
     private boolean ready;
     private boolean closed;
     private boolean validatingOffset;
+    private boolean resumesAtCursor;
     private int validationTimeoutCount;
     private boolean reading = true;
     private boolean readSinceIdleCheck;
@@ -124,7 +125,7 @@ final class ResumingStream implements MessageConnection.Listener {
         attemptCount++;
         attemptStartNanos = System.nanoTime();
         // Resuming after the received events lets the gateway translate or refuse their offsets after a recovery.
-        connectionOffset = receivedOffset;
+        connectionOffset = resumesAtCursor ? EventConsumer.UNKNOWN_OFFSET : receivedOffset;
         connection = options.transport() == StreamTransport.SSE || !selected.supportsWebSocket()
                 ? new ServerSentEventConnection(requests.getConnector(), selected, formatPath(), this)
                 : new WebSocketConnection(requests.getConnector(), selected, formatPath(), this);
@@ -152,6 +153,7 @@ final class ResumingStream implements MessageConnection.Listener {
         closeConnection();
         receivedOffset = offset;
         validatingOffset = true;
+        resumesAtCursor = false;
         gateway = null;
         connect();
     }
@@ -295,6 +297,12 @@ final class ResumingStream implements MessageConnection.Listener {
     public void onFailure(CallswitchException failure) {
         long failureNanos = ready ? System.nanoTime() : attemptStartNanos;
         closeConnection();
+        // This consumer's acknowledgment can move the cursor over events that its predecessor acknowledged by call.
+        resumesAtCursor = failure.getCode().equals("cursor_conflict") && consumerEpoch > 0 && !validatingOffset && !resumesAtCursor;
+        if (resumesAtCursor) {
+            setTimer(0, this::connect);
+            return;
+        }
         if (!policy.recordFailure(failure)) {
             close();
             sink.onFatalError(failure);
@@ -363,6 +371,7 @@ final class ResumingStream implements MessageConnection.Listener {
     private void handleReady(JsonNode message) {
         ready = true;
         validatingOffset = false;
+        resumesAtCursor = false;
         validationTimeoutCount = 0;
         closeRetainedConnection();
         recordReady();
@@ -428,7 +437,7 @@ final class ResumingStream implements MessageConnection.Listener {
         QueryStringEncoder query = Paths.createQuery(path, options.filter());
         if (connectionOffset != EventConsumer.UNKNOWN_OFFSET) {
             query.addParam("after_offset", Long.toString(connectionOffset));
-        } else if (options.afterTime() != null) {
+        } else if (options.afterTime() != null && !resumesAtCursor) {
             query.addParam("after_time", options.afterTime().toString());
         } else if (options.startsAtEarliest()) {
             query.addParam("start", "earliest");
