@@ -298,7 +298,10 @@ final class ResumingStream implements MessageConnection.Listener {
         long failureNanos = ready ? System.nanoTime() : attemptStartNanos;
         closeConnection();
         // This consumer's acknowledgment can move the cursor over events that its predecessor acknowledged by call.
-        resumesAtCursor = failure.getCode().equals("cursor_conflict") && consumerEpoch > 0 && !validatingOffset && !resumesAtCursor;
+        resumesAtCursor = failure.getCode().equals("cursor_conflict")
+                && consumerEpoch > 0
+                && !validatingOffset
+                && !resumesAtCursor;
         if (resumesAtCursor) {
             setTimer(0, this::connect);
             return;

@@ -111,7 +111,7 @@ final class JsonArrayResponse<T> implements StreamListener {
             }
             connection = exchange.startJsonStream(this);
         }
-        connection.write(connection.getAllocator().ioBuffer(part.json().length).writeBytes(part.json()));
+        connection.write(exchange.frameJsonPart(connection.getAllocator(), part.json(), last));
         if (last) {
             connection.close();
         } else if (connection.isWritable()) {

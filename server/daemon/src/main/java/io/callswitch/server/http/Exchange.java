@@ -6,8 +6,11 @@ import io.callswitch.protocol.Result;
 import io.callswitch.runtime.Scheduler;
 import io.callswitch.server.auth.Principal;
 import io.callswitch.transport.DirectOutput;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpHeaderValues;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -133,10 +136,24 @@ public final class Exchange {
                 request, getPrincipal(), HttpHeaderValues.TEXT_EVENT_STREAM, contentEncoding, listener);
     }
 
-    /** Sends the headers of a JSON response whose body ends when the socket closes. Call it on the scheduler. */
+    /** Sends the headers of a JSON response whose body consists of {@link #frameJsonPart} results. Call it on the scheduler. */
     public StreamConnection startJsonStream(StreamListener listener) {
         return connection.startStream(
                 request, getPrincipal(), HttpHeaderValues.APPLICATION_JSON, /* contentEncoding= */ null, listener);
+    }
+
+    /** Frames the nonempty {@code part} as a chunk, so that a client detects a truncated body. HTTP/1.0 has no chunks. */
+    public ByteBuf frameJsonPart(ByteBufAllocator allocator, byte[] part, boolean last) {
+        if (!request.acceptsChunks()) {
+            return allocator.ioBuffer(part.length).writeBytes(part);
+        }
+        byte[] prefix = (Integer.toHexString(part.length) + "\r\n").getBytes(StandardCharsets.US_ASCII);
+        byte[] suffix = (last ? "\r\n0\r\n\r\n" : "\r\n").getBytes(StandardCharsets.US_ASCII);
+        return allocator
+                .ioBuffer(prefix.length + part.length + suffix.length)
+                .writeBytes(prefix)
+                .writeBytes(part)
+                .writeBytes(suffix);
     }
 
     /** Completes the WebSocket handshake. {@link #isWebSocketUpgrade} must be true. */

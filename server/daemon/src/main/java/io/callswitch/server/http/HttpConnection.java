@@ -267,6 +267,9 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
                 .set(HttpHeaderNames.CONNECTION, HttpHeaderValues.CLOSE)
                 .set("x-accel-buffering", "no");
         dispatcher.cors().addOriginHeaders(request, response.headers());
+        if (HttpHeaderValues.APPLICATION_JSON.contentEquals(contentType) && request.acceptsChunks()) {
+            response.headers().set(HttpHeaderNames.TRANSFER_ENCODING, HttpHeaderValues.CHUNKED);
+        }
         if (contentEncoding != null) {
             response.headers().set(HttpHeaderNames.CONTENT_ENCODING, contentEncoding);
         }

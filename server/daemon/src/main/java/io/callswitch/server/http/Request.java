@@ -8,6 +8,7 @@ import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,7 +23,8 @@ record Request(
         Map<String, List<String>> query,
         HttpHeaders headers,
         byte[] body,
-        boolean keepAlive) {
+        boolean keepAlive,
+        boolean acceptsChunks) {
 
     /** Copies {@code message}, or throws a {@link ProblemException} if it is malformed. */
     static Request decode(FullHttpRequest message) {
@@ -46,7 +48,8 @@ record Request(
                     uri.parameters(),
                     message.headers(),
                     ByteBufUtil.getBytes(message.content()),
-                    HttpUtil.isKeepAlive(message));
+                    HttpUtil.isKeepAlive(message),
+                    !message.protocolVersion().equals(HttpVersion.HTTP_1_0));
         } catch (IllegalArgumentException _) {
             throw new ProblemException(ErrorCode.INVALID_REQUEST, "The URL has an invalid percent-encoding.");
         }

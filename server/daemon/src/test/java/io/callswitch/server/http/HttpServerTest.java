@@ -103,6 +103,12 @@ class HttpServerTest {
                 Scope.EVENTS,
                 exchange -> exchange.respondJson(
                         200, exchange.getPathParameter("name").getBytes(UTF_8)));
+        router.addRoute(HttpMethod.GET, "/v1/parts/{end}", Scope.EVENTS, exchange -> {
+            StreamConnection stream = exchange.startJsonStream(new StreamListener() {});
+            boolean last = exchange.getPathParameter("end").equals("complete");
+            stream.write(exchange.frameJsonPart(stream.getAllocator(), "{}".getBytes(UTF_8), last));
+            stream.close();
+        });
         router.addStreamRoute("/v1/stream", EchoStream::new);
         router.addRoute(
                 HttpMethod.GET,
@@ -150,6 +156,14 @@ class HttpServerTest {
         assertThat(sendRequest(target, "Authorization: Bearer " + token + "\r\n", body))
                 .startsWith("HTTP/1.1 " + status)
                 .contains("application/problem+json", "\"code\":\"" + code + "\"", "\"outcome\":");
+    }
+
+    @Test
+    void sendsTheLastChunkOnlyForACompleteJsonStream() throws IOException {
+        assertThat(sendRequest("GET /v1/parts/complete", READER, "")).endsWith("2\r\n{}\r\n0\r\n\r\n");
+        assertThat(sendRequest("GET /v1/parts/truncated", READER, ""))
+                .contains("transfer-encoding: chunked")
+                .endsWith("2\r\n{}\r\n");
     }
 
     @Test
