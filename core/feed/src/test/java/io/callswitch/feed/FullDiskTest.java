@@ -90,7 +90,7 @@ class FullDiskTest {
         nodeIds.subList(0, 3).forEach(nodeId -> cluster.getMachine(nodeId).crash());
         long usedBytes = disk.getUsedBytes();
         cluster.view.setValue(
-                ClusterSetting.MAX_EVENT_STORAGE, (long) cluster.getMetric("gateway-4", "feed_stored_bytes") * 3 / 4);
+                ClusterSetting.MAX_EVENT_STORAGE, (long) (cluster.getMetric("gateway-4", "feed_stored_bytes") * 3 / 4));
         cluster.simulation.runFor(5_000_000);
         assertThat(disk.getUsedBytes()).isLessThan(usedBytes);
         cluster.view.setValue(ClusterSetting.MAX_EVENT_STORAGE, 1 << 30);
