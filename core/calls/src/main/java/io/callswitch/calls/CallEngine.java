@@ -135,7 +135,9 @@ public final class CallEngine {
 
     private static void expireGathers(CallEditor editor, Predicate<WireLeg> hasAllDigits) {
         for (WireLeg leg : editor.getCall().getLegs()) {
-            if (isDue(leg.getGatherDeadlineMicros(), editor.getNowMicros()) && hasAllDigits.test(leg)) {
+            if (isDue(leg.getGatherDeadlineMicros(), editor.getNowMicros())
+                    && !Digits.outlastsCall(editor.getCall(), leg)
+                    && hasAllDigits.test(leg)) {
                 Digits.expireGather(editor, leg);
             }
         }

@@ -175,9 +175,16 @@ public final class Digits {
     static boolean isAfterTimeout(WireLeg leg, InputTime time) {
         Gather gather = leg.getGather();
         long signalMicros = time.resolveMicros(leg);
-        return CallEngine.isDue(
-                Calls.selectEarlierDeadline(gather.getDeadlineMicros(), gather.getTypingDeadlineMicros()),
-                Math.min(signalMicros, time.receivedAtMicros()));
+        return CallEngine.isDue(getTimeoutMicros(gather), Math.min(signalMicros, time.receivedAtMicros()));
+    }
+
+    /** Returns whether {@code call} reaches its maximum duration before the gather of {@code leg} times out. */
+    static boolean outlastsCall(WireCall call, WireLeg leg) {
+        return CallEngine.isDue(call.getEndDeadlineMicros(), getTimeoutMicros(leg.getGather()) - 1);
+    }
+
+    private static long getTimeoutMicros(Gather gather) {
+        return Calls.selectEarlierDeadline(gather.getDeadlineMicros(), gather.getTypingDeadlineMicros());
     }
 
     /** Finishes a gather whose deadline has passed. The caller may still be typing, so a sensitive one keeps masking. */

@@ -34,11 +34,14 @@ final class Signals {
         if (Digits.needsWithheldDigit(leg, signal, inputTime)) {
             return new SignalResult.DigitWithheld();
         }
-        if (leg.hasGather() && Digits.isAfterTimeout(leg, inputTime)) {
+        if (leg.hasGather() && Digits.isAfterTimeout(leg, inputTime) && !Digits.outlastsCall(call, leg)) {
             Digits.expireGather(editor, leg);
             leg = Calls.requireLeg(editor.getCall(), signal.getLegId());
         }
-        if (signal.getType() == Signal.Type.HANGUP) {
+        boolean keyAfterEnd = signal.getType() == Signal.Type.DTMF
+                && leg.hasGather()
+                && CallEngine.isDue(call.getEndDeadlineMicros(), inputTime.resolveMicros(leg));
+        if (signal.getType() == Signal.Type.HANGUP || keyAfterEnd) {
             requireEarlierSignals(transition, call, signal.getLegId(), timeMicros);
             expireEarlierTimers(editor, signal.getLegId(), timeMicros, context);
             leg = editor.getCall().findLeg(signal.getLegId());

@@ -153,7 +153,8 @@ final class ReferenceModel {
         causeMillis = nowMillis;
         for (ReferenceCall call : calls.values()) {
             call.legs.stream()
-                    .filter(leg -> Math.min(leg.gatherDeadlineMillis, leg.digitDeadlineMillis) <= nowMillis)
+                    .filter(leg -> Math.min(leg.gatherDeadlineMillis, leg.digitDeadlineMillis)
+                            <= Math.min(nowMillis, call.deadlineMillis))
                     .forEach(this::finishGather);
             for (long deadlineMillis : call.legs.stream()
                     .map(leg -> leg.ringDeadlineMillis)
