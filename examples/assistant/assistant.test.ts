@@ -10,12 +10,12 @@ const { cluster, client, startExample } = await startFixture();
 let assistant = startExample("assistant");
 
 /** Starts a call on the manual trunk, and returns the caller's actions. */
-async function callAssistant() {
+async function callAssistant({ queue = "assistant" } = {}) {
   const { call_id, leg_id } = await client.createCall({
     type: "incoming",
     trunk: "manual",
     to: "800",
-    queue: "assistant",
+    queue,
   });
   let signalCount = 0;
   const sendSignal = (fields: Partial<Signal>) =>
@@ -113,6 +113,60 @@ test("still serves a caller whom a supervisor monitors", async () => {
   await waitUntil("the caller is in the queue", async () =>
     (await client.getSnapshot({ queues: ["support"] })).calls.some((call) => call.queue_stay?.leg_id === caller.legId),
   );
+});
+
+test("ignores the digits and gathers of a caller's previous queue", async (context) => {
+  await assistant.kill();
+  const caller = await callAssistant({ queue: "ivr" });
+  const gather = { type: "gather", leg_id: caller.legId, max_digits: 1 } as const;
+  await client.sendCommand(caller.callId, { type: "answer", leg_id: caller.legId });
+  await client.sendCommand(caller.callId, gather);
+  await caller.sendSignal({ type: "dtmf", digit: "1" });
+  await client.sendCommand(caller.callId, { type: "enqueue", queue: "assistant" });
+  let snapshotCount = 0;
+  const { environment } = await startProxy(context, cluster.gatewayUrls[0]!, ({ url }) => {
+    if (url!.startsWith("/v1/snapshot")) snapshotCount++;
+  });
+  const instance = startExample("assistant", [], environment);
+  context.after(() => instance.kill().finally(() => (assistant = startExample("assistant"))));
+
+  await waitUntil("a reconciliation has finished", () => snapshotCount >= 2);
+  assert.equal((await client.getJournal(caller.callId)).at(-1)!.type, "call.enqueued");
+
+  await client.sendCommand(caller.callId, gather);
+  await caller.sendSignal({ type: "dtmf", digit: "9" });
+  await caller.waitForMenu();
+});
+
+test("continues the menu after a dial that is not answered", async () => {
+  const caller = await callAssistant();
+  await caller.hearMenu();
+  const { leg_id } = await client.sendCommand(caller.callId, { type: "dial", to: "2041", agent_id: "a18" });
+  await caller.sendSignal({ type: "dtmf", digit: "9" });
+  const { offset } = await waitUntil("the gather's end is published", async () =>
+    (await client.getJournal(caller.callId)).find(({ type }) => type === "gather.finished"),
+  );
+  await waitUntil(
+    "the assistant has skipped the gather's end",
+    async () => (await client.getSubscription("assistant")).acked_offset >= offset,
+  );
+  await client.sendSignal(caller.callId, { type: "hangup", leg_id: leg_id!, signal_sequence: 1 });
+
+  await caller.hearMenu();
+  await caller.sendSignal({ type: "dtmf", digit: "9" });
+  assert.equal(await caller.waitForQueue(), "operator");
+});
+
+test("counts the attempts from before a supervisor has joined", async () => {
+  const caller = await callAssistant();
+  await caller.hearMenu();
+  await caller.sendSignal({ type: "dtmf", digit: "9" });
+  await caller.waitForMenu();
+  const supervisor = await client.createCall({ type: "originate", to: "2099", agent_id: "supervisor" });
+  await client.sendCommand(caller.callId, { type: "conference", other_call_id: supervisor.call_id, role: "monitor" });
+  await caller.hearMenu();
+  await caller.sendSignal({ type: "dtmf", digit: "9" });
+  assert.equal(await caller.waitForQueue(), "operator");
 });
 
 test("acknowledges past an offline call, and serves it when it returns, also after a restart", async (context) => {

@@ -49,16 +49,22 @@ async function reconcileCallsPeriodically(): Promise<never> {
   }
 }
 
-/** Handles the events whose commands have no result, from the time at which the caller was last left alone. */
+/** Handles the events whose commands have no result, since the caller entered the queue or last spoke to another party. */
 async function reconcileCall(callId: string): Promise<void> {
-  const journal = await client.getJournal(callId, REQUEST_OPTIONS);
+  const journal = await readEventsInQueue(callId);
   const requestIds = new Set(journal.map((event) => event.request_id));
-  const startIndex = journal.findLastIndex(({ type }) => type === "leg.hangup" || type === "leg.role_changed") + 1;
+  const startIndex = journal.findLastIndex((event) => (event.type === "leg.hangup" && event.data.answered_at) || event.type === "leg.role_changed") + 1;
   for (const event of journal.slice(startIndex)) {
     // The journal also has the events that the subscription's filter omits.
     if (event.queue === NAME && !requestIds.has(formatRequestId(event)))
       await handleEvent(event).catch(handleRequestError);
   }
+}
+
+/** Returns the call's events through `lastSequence`, without those from before it last entered the assistant's queue. */
+async function readEventsInQueue(callId: string, lastSequence = Infinity): Promise<CallEvent[]> {
+  const events = (await client.getJournal(callId, REQUEST_OPTIONS)).filter(({ sequence }) => sequence <= lastSequence);
+  return events.slice(events.findLastIndex(({ type, queue }) => queue !== NAME && type !== "call.dequeued") + 1);
 }
 
 /** Depends only on the call's events up to `event`, so a redelivered event yields the same command. */
@@ -86,16 +92,26 @@ async function selectCommand(event: CallEvent, leg_id: string): Promise<Command 
     case "gather.finished": {
       const rule = RULES.find(({ digit }) => digit === event.data.digits);
       if (rule) return createTransfer(rule.queue);
-      return (await countAttempts(event)) < MAX_ATTEMPT_COUNT ? playMenu : createTransfer(FALLBACK_QUEUE);
+      const attemptCount = await countAttempts(event.call_id, leg_id, event.sequence);
+      return attemptCount < MAX_ATTEMPT_COUNT ? playMenu : createTransfer(FALLBACK_QUEUE);
     }
     default:
       return undefined;
   }
 }
 
-async function countAttempts(event: CallEvent): Promise<number> {
-  const journal = await client.getJournal(event.call_id, REQUEST_OPTIONS);
-  return journal.filter(
-    ({ type, leg_id, sequence }) => type === "gather.finished" && leg_id === event.leg_id && sequence <= event.sequence,
-  ).length;
+/** Counts the finished gathers of `legId`, also in the calls that it was in before a join or split. */
+async function countAttempts(callId: string, legId: string, lastSequence?: number): Promise<number> {
+  const events = await readEventsInQueue(callId, lastSequence);
+  let attemptCount = events.filter(({ type, leg_id }) => type === "gather.finished" && leg_id === legId).length;
+  for (const sourceId of findSourceCallIds(events[0], legId)) attemptCount += await countAttempts(sourceId, legId);
+  return attemptCount;
+}
+
+/** Returns the calls from which `event` may have moved `legId`. */
+function findSourceCallIds(event: CallEvent | undefined, legId: string): string[] {
+  if (event?.type !== "call.joined" && event?.type !== "call.created") return [];
+  if (!event.data.legs.some(({ leg_id }) => leg_id === legId)) return [];
+  if (event.type === "call.created") return event.data.source_call_id ? [event.data.source_call_id] : [];
+  return event.data.sources.filter(({ queue }) => queue === NAME).map(({ call_id }) => call_id);
 }
