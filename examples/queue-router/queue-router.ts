@@ -74,9 +74,9 @@ export class QueueRouter {
     call.reservedAgentIds = [agentId];
     try {
       // The events may be behind, and do not tell whether the call is offline.
-      const { queue_stay, legs } = await this.client.getCall(callId);
+      const { status, queue_stay, legs } = await this.client.getCall(callId);
       const leg = queue_stay?.queue === this.queue && !queue_stay.answered_at && findTransferableLeg(legs);
-      if (!leg) return;
+      if (status !== "active" || !leg) return;
       if (!leg.answered_at) await this.client.sendCommand(callId, { type: "answer", leg_id: leg.leg_id });
       await this.#sendUntilDecided(callId, {
         type: "blind_transfer",
@@ -93,14 +93,17 @@ export class QueueRouter {
     }
   }
 
-  /** Retries `command` with one request id until its outcome is known, because the agent's phone may be ringing. */
+  /** Retries `command` with one request id after an unknown outcome, because the agent's phone may be ringing. */
   async #sendUntilDecided(callId: string, command: Command): Promise<unknown> {
     const request_id = generateRequestId();
+    let mayHaveTakenEffect = false;
     for (;;) {
       try {
         return await this.client.sendCommand(callId, { ...command, request_id });
       } catch (error) {
         if (!isRetryableError(error)) throw error;
+        mayHaveTakenEffect ||= error.outcome === "unknown";
+        if (!mayHaveTakenEffect) throw error;
         console.warn(error.message);
         await setTimeout(RETRY_DELAY_MS);
       }
