@@ -1,6 +1,7 @@
 import { readFile } from "node:fs/promises";
 import { createServer } from "node:http";
 import type { AddressInfo } from "node:net";
+import { formatJson } from "@callswitch/sdk";
 import { createClient, getGatewayUrls } from "../support/client.js";
 
 const [agentId, port = "7480"] = process.argv.slice(2);
@@ -20,7 +21,7 @@ const ROUTES: Record<string, [contentType: string, getBody: () => Promise<string
   "GET /session": [
     "application/json",
     async () =>
-      JSON.stringify({ agentId, urls: getGatewayUrls(), snapshot: await client.getSnapshot(filter, REQUEST_OPTIONS) }),
+      formatJson({ agentId, urls: getGatewayUrls(), snapshot: await client.getSnapshot(filter, REQUEST_OPTIONS) }),
   ],
   "POST /ticket": ["text/plain", async () => (await client.createTicket(filter, REQUEST_OPTIONS)).path],
 };

@@ -1,5 +1,5 @@
 /** @import { CallContext, CallEvent, Snapshot } from "@callswitch/sdk" */
-import { CallswitchError, consumeWithTickets, ExactNumber } from "@callswitch/sdk";
+import { CallswitchError, consumeWithTickets, ExactNumber, formatJson, parseJson } from "@callswitch/sdk";
 
 /** @typedef {{callId: string, state: string} & Pick<CallContext, "caller" | "queue" | "attributes">} Card */
 
@@ -21,8 +21,7 @@ for (;;) {
 }
 
 async function followEvents() {
-  /** @type {{agentId: string, urls: string[], snapshot: Snapshot}} */
-  const session = JSON.parse(await fetchSession());
+  const session = /** @type {{agentId: string, urls: string[], snapshot: Snapshot}} */ (parseJson(await fetchSession()));
   agentId = session.agentId;
   for (const call of session.snapshot.calls) storeCall(call.call_id, call);
   showCards();
@@ -118,7 +117,7 @@ function renderCard({ caller = "Unknown caller", queue = "no queue", state, attr
 
 /** @param {unknown} value */
 function formatValue(value) {
-  return typeof value === "string" || value instanceof ExactNumber ? String(value) : JSON.stringify(value);
+  return value instanceof Object && !(value instanceof ExactNumber) ? formatJson(value) : String(value);
 }
 
 /**

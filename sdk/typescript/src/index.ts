@@ -11,5 +11,5 @@ export type {
 export { consumeWithTickets, type TicketConsumerOptions } from "./consumer/tickets.js";
 export { CallswitchError } from "./errors.js";
 export type * from "./generated/schemas.js";
-export { ExactNumber } from "./json.js";
+export { ExactNumber, formatJson, parseJson } from "./json.js";
 export type { RequestOptions } from "./transport/retries.js";
