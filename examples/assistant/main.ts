@@ -53,11 +53,12 @@ async function reconcileCallsPeriodically(): Promise<never> {
 async function reconcileCall(callId: string): Promise<void> {
   const journal = await readEventsInQueue(callId);
   const requestIds = new Set(journal.map((event) => event.request_id));
-  const startIndex = journal.findLastIndex((event) => (event.type === "leg.hangup" && event.data.answered_at) || event.type === "leg.role_changed") + 1;
+  const startIndex =
+    journal.findLastIndex(
+      (event) => (event.type === "leg.hangup" && event.data.answered_at) || event.type === "leg.role_changed",
+    ) + 1;
   for (const event of journal.slice(startIndex)) {
-    // The journal also has the events that the subscription's filter omits.
-    if (event.queue === NAME && !requestIds.has(formatRequestId(event)))
-      await handleEvent(event).catch(handleRequestError);
+    if (!requestIds.has(formatRequestId(event))) await handleEvent(event).catch(handleRequestError);
   }
 }
 

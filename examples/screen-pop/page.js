@@ -21,7 +21,9 @@ for (;;) {
 }
 
 async function followEvents() {
-  const session = /** @type {{agentId: string, urls: string[], snapshot: Snapshot}} */ (parseJson(await fetchSession()));
+  const session = /** @type {{agentId: string, urls: string[], snapshot: Snapshot}} */ (
+    parseJson(await fetchSession())
+  );
   agentId = session.agentId;
   for (const call of session.snapshot.calls) storeCall(call.call_id, call);
   showCards();

@@ -99,7 +99,10 @@ test("shows a large number without quotes, both live and after a reload", async 
   await page.goto(await startExample("screen-pop", ["a22", "0"]).waitForOutput(/http:\S+\d\//));
   await page.getByText("Connected as a22").waitFor();
 
-  const attributes = { account: 12345678901234567890n, related: { ids: [12345678901234567891n, "12345678901234567892"] } };
+  const attributes = {
+    account: 12345678901234567890n,
+    related: { ids: [12345678901234567891n, "12345678901234567892"] },
+  };
   const expected = ["account: 12345678901234567890", 'related: {"ids":[12345678901234567891,"12345678901234567892"]}'];
   await client.createCall({ type: "originate", to: "2052", agent_id: "a22", attributes });
 
