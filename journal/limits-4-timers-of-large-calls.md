@@ -5,4 +5,5 @@
 - **Cause:** `CallTimers.fireDueTimers` ended all due calls in one task, so the owner was deposed before it committed. The budget of [calls-17](calls-17-state-copies-in-flight.md) counted only the small state of an ended call.
 - **Fix:** That budget also counts the state that each event copies. The end of a large call therefore commits before the next is computed, whether a timer, a command or a lost trunk causes it.
 - **Cost:** A shard ends about one such call a tick.
+- **Open:** With both fixes, on 8 cores at a load average near 55, no other command failed, but 13 of the 30 calls were still live after 60 s. Probably one end alone counted as a stall there, and restarted the wait.
 - **Test:** `LargeCallTimersTest`
