@@ -6,4 +6,4 @@
 - **Fix:** That budget also counts the state that each event copies. The end of a large call therefore commits before the next is computed, whether a timer, a command or a lost trunk causes it.
 - **Cost:** A shard ends about one such call a tick.
 - **Open:** With both fixes, on 8 cores at a load average near 55, no other command failed, but 13 of the 30 calls were still live after 60 s. Probably one end alone counted as a stall there, and restarted the wait.
-- **Test:** `LargeCallTimersTest`
+- **Test:** `InFlightBudgetTest`, for the first cause. A simulated test of the timers also passed without the fix, and was removed.
