@@ -1,5 +1,6 @@
 package io.callswitch.controller;
 
+import io.callswitch.testing.ExpectedFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.callswitch.controller.ClusterStatus.State;
@@ -238,6 +239,19 @@ class ControllerTest {
                     callback -> cluster.getAdmin(1).withPrecondition(violated).drainNode("switch-3", callback));
         }
         cluster.waitForStatus(1, ControllerCluster::isBalanced);
+    }
+
+    @Test
+    @ExpectedFailure(bug = "operator-3", message = "the delayed change")
+    void refusesADelayedChangeWithNoVersionWhoseConnectionStaysOpen() {
+        cluster = new ControllerCluster(3);
+        var delayed = cluster.getAdmin(1).withPrecondition(new ChangePrecondition(OptionalLong.empty(), () -> true));
+        assertSuccess(callback -> cluster.getAdmin(2).drainNode("switch-3", callback));
+        assertSuccess(callback -> cluster.getAdmin(2).undrainNode("switch-3", callback));
+
+        Result<Long> result = cluster.waitForResult(callback -> delayed.drainNode("switch-3", callback));
+
+        assertThat(result).as("the delayed change").isInstanceOf(Result.Failure.class);
     }
 
     @Test

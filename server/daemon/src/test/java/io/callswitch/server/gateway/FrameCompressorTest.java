@@ -1,5 +1,9 @@
 package io.callswitch.server.gateway;
 
+import java.nio.charset.StandardCharsets;
+import io.netty.buffer.Unpooled;
+import org.junit.jupiter.api.Test;
+import io.callswitch.testing.ExpectedFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
@@ -14,6 +18,25 @@ class FrameCompressorTest {
         ThreadState() {
             this(Thread.currentThread(), FrameCompressor.CONTEXT.get());
         }
+    }
+
+    @Test
+    @ExpectedFailure(bug = "J20", message = "the frame's length")
+    void revealsNoRepeatedTextThroughTheFrameLength() {
+        assertThat(getFrameLength("4929173850264417", "4929173850264417"))
+                .as("the frame's length")
+                .isEqualTo(getFrameLength("4929173850264417", "7144620583719294"));
+    }
+
+    private static int getFrameLength(String secret, String injectedText) {
+        var content = Unpooled.directBuffer();
+        var frame = Unpooled.directBuffer();
+        content.writeCharSequence(secret + "," + injectedText + " ".repeat(2048), StandardCharsets.UTF_8);
+        FrameCompressor.writeFrame(frame, content);
+        int length = frame.readableBytes();
+        content.release();
+        frame.release();
+        return length;
     }
 
     @ParameterizedTest
