@@ -1,6 +1,5 @@
 package io.callswitch.controller;
 
-import io.callswitch.testing.ExpectedFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.callswitch.controller.ClusterStatus.State;
@@ -13,6 +12,7 @@ import io.callswitch.replication.message.Append;
 import io.callswitch.replication.message.MessageReader;
 import io.callswitch.replication.proto.PeerBatch;
 import io.callswitch.runtime.Release;
+import io.callswitch.testing.ExpectedFailure;
 import io.callswitch.testkit.DelayRange;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;

@@ -84,8 +84,10 @@ final class FeedSpace {
 
     /** Runs on the leader. {@code storedFloorOffset} is the committed retention floor, as an offset of the store. */
     void sendLimit(String senderId, long storedFloorOffset) {
-        var limit =
-                SpaceLimit.newBuilder().setMajorityDiskBytes(majorityDiskBytes).setFloorOffset(storedFloorOffset);
+        var limit = SpaceLimit.newBuilder()
+                .setMajorityDiskBytes(majorityDiskBytes)
+                .setFloorOffset(storedFloorOffset)
+                .setLocalFloorOffset(store.getLocalFloorOffset());
         sendMessage.accept(
                 senderId, FeedMessage.newBuilder().setSpaceLimit(limit).build());
     }
@@ -102,7 +104,8 @@ final class FeedSpace {
         if (!isLeader && !budget.isLow()) {
             // The leader commits its own floor. That of another replica may have passed it while the disk was
             // exhausted.
-            store.lowerFloor(Math.max(limit.getFloorOffset(), appliedFloorOffset));
+            long leaderFloorOffset = Math.max(limit.getFloorOffset(), limit.getLocalFloorOffset());
+            store.lowerFloor(Math.max(leaderFloorOffset, appliedFloorOffset));
         }
         store.requireEventsAfter(limit.getFloorOffset());
     }

@@ -110,6 +110,27 @@ class FullDiskTest {
         cluster.assertRetainedEvents("gateway-4");
     }
 
+    @Test
+    void noReplicaDropsRetainedEventsAfterAllDeletedPastTheCommittedFloor() {
+        publishCalls(3000);
+        nodeIds.forEach(nodeId -> setFreeBytes(nodeId, RESERVE_BYTES / 8));
+        cluster.simulation.runFor(5_000_000);
+        cluster.view.setValue(
+                ClusterSetting.MAX_EVENT_STORAGE, (long) (cluster.getMetric("gateway-4", "feed_stored_bytes") * 3 / 4));
+        cluster.simulation.runFor(5_000_000);
+
+        nodeIds.forEach(nodeId -> setFreeBytes(nodeId, 100 * RESERVE_BYTES));
+
+        for (int step = 0; step < 20_000; step++) {
+            cluster.simulation.runFor(250);
+            for (String nodeId : nodeIds) {
+                assertThat(cluster.getMetric(nodeId, "feed_missing_events")).isZero();
+            }
+        }
+        assertThat(cluster.getFeed("gateway-4").getFloorOffset()).isPositive();
+        nodeIds.forEach(cluster::assertRetainedEvents);
+    }
+
     private void setFreeBytes(String nodeId, long freeBytes) {
         SimulatedDisk disk = cluster.getMachine(nodeId).getDisk();
         disk.setTotalBytes(DISK_BYTES);

@@ -217,7 +217,11 @@ public final class SegmentLog {
     public void installCheckpoint(Checkpoint checkpoint) {
         if (checkpoint.getFirstOffset() > getLastOffset() + 1) {
             checkpoints.installCopy(checkpoint.getFirstOffset(), checkpoint.getLiveCalls());
-            run.restartAt(checkpoint.getFirstOffset(), Lineage.restoreLineage(checkpoint), directory::deleteSegment);
+            boolean segmentExists = checkpoint.getFirstOffset() == run.getDetachedOffset();
+            run.restartAt(
+                    checkpoint.getFirstOffset(),
+                    segmentExists ? null : Lineage.restoreLineage(checkpoint),
+                    directory::deleteSegment);
             skippedOffset = checkpoint.getFirstOffset() - 1;
         }
     }

@@ -130,6 +130,11 @@ public final class EventStore {
         return status.requiredFloorOffset() > floorOffset;
     }
 
+    /** Returns the last offset that this replica has expired or lacks, whether or not that floor is committed. */
+    public long getLocalFloorOffset() {
+        return Math.max(floorOffset, status.requiredFloorOffset());
+    }
+
     /** Starts to copy the oldest events if they are absent although the leader retains all after {@code leaderFloorOffset}. */
     public void requireEventsAfter(long leaderFloorOffset) {
         long offset = Math.max(floorOffset, leaderFloorOffset);

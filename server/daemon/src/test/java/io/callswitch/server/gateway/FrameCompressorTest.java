@@ -1,15 +1,15 @@
 package io.callswitch.server.gateway;
 
-import java.nio.charset.StandardCharsets;
-import io.netty.buffer.Unpooled;
-import org.junit.jupiter.api.Test;
-import io.callswitch.testing.ExpectedFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
 import com.github.luben.zstd.ZstdCompressCtx;
+import io.callswitch.testing.ExpectedFailure;
 import io.callswitch.transport.EventLoopScheduler;
+import io.netty.buffer.Unpooled;
+import java.nio.charset.StandardCharsets;
 import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
