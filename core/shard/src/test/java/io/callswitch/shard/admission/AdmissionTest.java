@@ -264,6 +264,18 @@ class AdmissionTest {
     }
 
     @Test
+    @ExpectedFailure(bug = "J1", message = "delay of live calls")
+    void keepsLatencyAtTheStartOfSurgeOnBusyCluster() {
+        var busy = new QueueingCluster();
+        Source surge = busy.addCalls("trunk", 0, 1_500);
+        busy.addCommands("router", 0, Command.Type.HOLD, 15_000);
+        busy.runSeconds(40);
+        surge.rate = 7_500;
+        busy.runSeconds(5);
+        assertThat(busy.maxDelayMillis).as("delay of live calls").isLessThan(200);
+    }
+
+    @Test
     @ExpectedFailure(bug = "J34", message = "delay of live calls")
     void keepsLatencyDuringFloodOfSignals() {
         cluster.addSignals(40_000);
