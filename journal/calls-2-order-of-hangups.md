@@ -7,3 +7,4 @@
 - **Cost:** up to 20 bytes in a call's state, in format 3. If the caller's trunk is unreachable for over 3.5 s, a dialed leg that hangs up meanwhile is still billed until its own hangup.
 - **Test:** `DelayedCallsTest`, `LateSignalTest.releasesLastPartyAtLaterDeparture`.
 - **Second fix:** that bill is now an estimate. Its exact end is still in the unreachable trunk when the event is due (`BillingScenariosTest.estimatesBillOfLegThatUndeliveredHangupMayRelease`).
+- **Open:** the estimate is never corrected (`LateSignalTest.endsDialedLegAtUndeliveredHangupOfCaller`, an expected failure).

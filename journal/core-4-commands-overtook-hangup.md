@@ -7,3 +7,4 @@
 - **Cost:** they take up to 3.5 s when a trunk has just become silent.
 - **Test:** `BillingScenariosTest.appliesDelayedHangupBeforeCommandThatClosesStayOrRecording`.
 - **Second fix:** a stay or recording that closes without a party's signals has `estimated: true` (`estimatesStayAndRecordingThatCloseWithoutTrunk`).
+- **Open:** the estimate is never corrected (`LateSignalTest.endsRecordingAtUndeliveredHangup`, an expected failure).

@@ -3,6 +3,7 @@ package io.callswitch.calls;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.callswitch.testing.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -28,6 +29,32 @@ class LateSignalTest extends CallFixture {
         sendSignalAt(caller, "'hangup'", -delayMillis);
 
         assertThat(listLiveLegs()).isEqualTo(delayMillis == 2_000 ? agents : List.of());
+    }
+
+    @Test
+    @ExpectedFailure(bug = "calls-2", message = "talk_ms")
+    void endsDialedLegAtUndeliveredHangupOfCaller() {
+        String caller = createCaller();
+        String agent = answerLeg(dialAgent(caller, "a"));
+        node.advanceTime(20_000);
+        sendSignal(agent, "'hangup'");
+        sendSignalAt(caller, "'hangup'", -12_000);
+
+        assertThat(getMillis(agent, "talk_ms")).as("talk_ms").isEqualTo(8_000);
+    }
+
+    @Test
+    @ExpectedFailure(bug = "core-4", message = "recorded duration")
+    void endsRecordingAtUndeliveredHangup() {
+        String caller = createCaller();
+        sendCommand(caller, "'start_recording'");
+        node.advanceTime(20_000);
+        sendCommand(caller, "'stop_recording'");
+        sendSignalAt(caller, "'hangup'", -12_000);
+
+        assertThat(node.findValues("recording.stopped", "/data/duration_ms"))
+                .as("recorded duration")
+                .containsExactly("8000");
     }
 
     @Test

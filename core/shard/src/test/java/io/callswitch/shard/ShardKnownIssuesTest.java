@@ -90,6 +90,30 @@ class ShardKnownIssuesTest {
     }
 
     @Test
+    @ExpectedFailure(bug = "clocks-5", message = "unholds after the hold command")
+    void keepsHoldCommandAfterDelayedPostedUnhold() {
+        cluster.runFor(5 * SECOND);
+        runCommand(cluster.createCommand(Command.Type.ANSWER).setLegId(call.getLegId()));
+        long answerMicros = cluster.getMachine(GATEWAY).getWallMicros();
+        cluster.runFor(4 * SECOND);
+        runCommand(cluster.createCommand(Command.Type.HOLD).setLegId(call.getLegId()));
+        cluster.sendSignal(TestCluster.createSignal(call, 1, Signal.Type.HOLD).toBuilder()
+                        .setOccurredAtMicros(answerMicros + SECOND)
+                        .build())
+                .awaitValue();
+        cluster.sendSignal(TestCluster.createSignal(call, 2, Signal.Type.UNHOLD).toBuilder()
+                        .setOccurredAtMicros(answerMicros + 2 * SECOND)
+                        .build())
+                .awaitValue();
+        cluster.runFor(SECOND);
+
+        assertThat(cluster.feed.getEvents(EventType.LEG_HELD)).hasSize(1);
+        assertThat(cluster.feed.getEvents(EventType.LEG_UNHELD))
+                .as("unholds after the hold command")
+                .isEmpty();
+    }
+
+    @Test
     void runsCommandOnManualLegAtOnceAfterHandoff() {
         cluster.runFor(5 * SECOND);
         long startMicros = cluster.simulation.getNowMicros();

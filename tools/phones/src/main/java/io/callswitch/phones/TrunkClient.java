@@ -95,7 +95,7 @@ public final class TrunkClient {
         TrunkLeg leg = legs.get(legId);
         if (leg == null && !finishedLegIds.contains(legId)) {
             leg = new TrunkLeg(callId, legId);
-            advanceClock(leg);
+            updateClock(leg);
             scheduleProbe(leg);
         }
         return leg;
@@ -112,8 +112,9 @@ public final class TrunkClient {
             throw new IllegalArgumentException("the " + builder.getType() + " signal of leg " + leg.getLegId() + " has "
                     + contentBytes + " bytes, and the limit is " + Trunks.MAX_SIGNAL_CONTENT_BYTES);
         }
+        long nowMicros = scheduler.getMonotonicMicros();
         Signal signal =
-                leg.addSignal(builder, advanceClock(leg), clusterTime.toClusterMicros(scheduler.getMonotonicMicros()));
+                leg.addSignal(builder, scheduler.getWallMicros(), clusterTime.toClusterMicros(nowMicros), nowMicros);
         if (unconfirmedLegs.add(leg)) {
             leg.lastSendMicros = scheduler.getMonotonicMicros();
             leg.resendCount = 0;
@@ -215,9 +216,9 @@ public final class TrunkClient {
         Directive previous = leg.getDirective();
         if (previous == null) {
             // A delay only makes the context older, so a later time shows that the trunk's clock is slow.
-            leg.advanceClock(context.getTimeMicros(), scheduler.getMonotonicMicros());
+            leg.raiseMinTime(context.getTimeMicros(), scheduler.getMonotonicMicros());
         }
-        if (leg.applyDirective(directive, advanceClock(leg))) {
+        if (leg.applyDirective(directive, updateClock(leg))) {
             listener.onDirective(leg, previous);
             finishLegIfDone(leg);
         }
@@ -257,13 +258,14 @@ public final class TrunkClient {
                             .setState(Directive.State.RELEASE)
                             .setCause(CAUSE_NORMAL_UNSPECIFIED)
                             .build(),
-                    advanceClock(leg));
+                    updateClock(leg));
             listener.onDirective(leg, previous);
         }
     }
 
-    private long advanceClock(TrunkLeg leg) {
-        return leg.advanceClock(scheduler.getWallMicros(), scheduler.getMonotonicMicros());
+    private long updateClock(TrunkLeg leg) {
+        long nowMicros = scheduler.getMonotonicMicros();
+        return leg.updateClock(scheduler.getWallMicros(), clusterTime.toClusterMicros(nowMicros), nowMicros);
     }
 
     private void scheduleProbe(TrunkLeg leg) {

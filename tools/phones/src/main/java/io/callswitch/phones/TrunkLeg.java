@@ -38,8 +38,11 @@ public final class TrunkLeg {
     private long releasedAtMicros;
     private String heardDigits = "";
 
-    /** The leg's time minus the monotonic time. It never decreases, so a wall clock that moves back shortens no bill. */
+    /** The leg's time minus the monotonic time. */
     private long clockOffsetMicros = Long.MIN_VALUE;
+
+    /** The offset of the first directive or the last billed signal. A lower {@code clockOffsetMicros} would shorten the bill. */
+    private long minClockOffsetMicros = Long.MIN_VALUE;
 
     TrunkLeg(String callId, String legId) {
         this.callId = callId;
@@ -79,9 +82,19 @@ public final class TrunkLeg {
                 .toList();
     }
 
-    /** Returns the leg's time at {@code monotonicMicros}, after advancing its clock to at least {@code minTimeMicros}. */
-    long advanceClock(long minTimeMicros, long monotonicMicros) {
-        clockOffsetMicros = Math.max(clockOffsetMicros, minTimeMicros - monotonicMicros);
+    void raiseMinTime(long minTimeMicros, long monotonicMicros) {
+        minClockOffsetMicros = Math.max(minClockOffsetMicros, minTimeMicros - monotonicMicros);
+    }
+
+    /**
+     * Returns the leg's time at {@code monotonicMicros}. It follows {@code wallMicros} back only as far as {@code clusterMicros},
+     * which is 0 if unknown, and not while the age of an unconfirmed signal depends on it.
+     */
+    long updateClock(long wallMicros, long clusterMicros, long monotonicMicros) {
+        if (clusterMicros != 0 && unconfirmedSignals.isEmpty()) {
+            clockOffsetMicros = Math.min(clockOffsetMicros, clusterMicros - monotonicMicros);
+        }
+        clockOffsetMicros = Math.max(clockOffsetMicros, Math.max(minClockOffsetMicros, wallMicros - monotonicMicros));
         return getTimeMicros(monotonicMicros);
     }
 
@@ -175,13 +188,20 @@ public final class TrunkLeg {
         return signal;
     }
 
-    /** {@code clusterMicros} is the cluster's time at {@code wallMicros}, or 0 if that is unknown. */
-    Signal addSignal(Signal.Builder builder, long wallMicros, long clusterMicros) {
+    /** A time in {@code builder} is on the wall clock. {@code clusterMicros} is the cluster's time at {@code wallMicros}, or 0 if unknown. */
+    Signal addSignal(Signal.Builder builder, long wallMicros, long clusterMicros, long monotonicMicros) {
+        long legMicros = updateClock(wallMicros, clusterMicros, monotonicMicros);
+        long ageMicros = 0;
         if (builder.getOccurredAtMicros() == 0) {
-            builder.setOccurredAtMicros(wallMicros);
+            builder.setOccurredAtMicros(legMicros);
+        } else {
+            ageMicros = Math.max(0, wallMicros - builder.getOccurredAtMicros());
         }
         if (clusterMicros != 0) {
-            builder.setClusterTimeMicros(clusterMicros - Math.max(0, wallMicros - builder.getOccurredAtMicros()));
+            builder.setClusterTimeMicros(clusterMicros - ageMicros);
+        }
+        if (builder.getType() == Signal.Type.RINGING || BILLED_TYPES.contains(builder.getType())) {
+            minClockOffsetMicros = clockOffsetMicros;
         }
         if (directive != null
                 && !builder.getDigit().isEmpty()

@@ -78,6 +78,63 @@ class BillingScenariosTest {
     }
 
     @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void billsDelayedHangupAfterFastTrunkClockIsCorrected(boolean answeredBySignal) {
+        var machine = scenario.simulation.getMachine(TRUNK_ID);
+        machine.jumpWallClock(8 * SECOND_MICROS);
+        CommandResult caller = answeredBySignal ? originateCall("100", "") : createQueuedCaller();
+        runSeconds(1);
+        machine.jumpWallClock(-8 * SECOND_MICROS);
+        runSeconds(9);
+        scenario.simulation.getNetwork().isolate(TRUNK_ID);
+        sendSignal(caller, Signal.newBuilder().setType(Signal.Type.HANGUP));
+        runSeconds(6);
+        scenario.simulation.getNetwork().heal();
+        runSeconds(3);
+
+        assertBill(caller, Reason.HANGUP, 10, false);
+    }
+
+    @Test
+    @ExpectedFailure(bug = "clocks-1", message = "estimated of the first LEG_HANGUP")
+    void estimatesBillOfAgentAtTransferAfterUndeliveredHangup() {
+        transferAfterUndeliveredHangup();
+
+        assertFirstEventEstimated(EventType.LEG_HANGUP);
+    }
+
+    @Test
+    @ExpectedFailure(bug = "clocks-1", message = "estimated of the first RECORDING_STOPPED")
+    void estimatesRecordingAtTransferAfterUndeliveredHangup() {
+        transferAfterUndeliveredHangup();
+
+        assertFirstEventEstimated(EventType.RECORDING_STOPPED);
+    }
+
+    @Test
+    @ExpectedFailure(bug = "clocks-1", message = "estimated of the first CALL_DEQUEUED")
+    void estimatesStayAtTransferAfterUndeliveredAnswer() {
+        CommandResult caller = scenario.createCall("");
+        dialAgentWithUndeliveredAnswer(caller);
+        transferToQueue(caller);
+        runSeconds(1);
+
+        assertFirstEventEstimated(EventType.CALL_DEQUEUED);
+    }
+
+    @Test
+    @ExpectedFailure(bug = "clocks-1", message = "estimated of the first CALL_DEQUEUED")
+    void estimatesStayAfterCanceledOfferWithUndeliveredAnswer() {
+        CommandResult caller = scenario.createCall("");
+        CommandResult agent = dialAgentWithUndeliveredAnswer(caller);
+        scenario.sendLegCommand(caller.getCallId(), "hangup", agent.getLegId());
+        scenario.sendCommand(caller.getCallId(), "{'type':'hangup'}");
+        runSeconds(1);
+
+        assertFirstEventEstimated(EventType.CALL_DEQUEUED);
+    }
+
+    @ParameterizedTest
     @CsvSource({"0.1, HANGUP, false", "10, HANGUP, true", "70, TRUNK_LOST, true"})
     void confirmsNoSignalThatReleaseDiscards(double cutSeconds, Reason reason, boolean estimated) {
         CommandResult call = originateCall("100", "");
@@ -769,6 +826,43 @@ class BillingScenariosTest {
 
     private static boolean isEstimated(Event event) {
         return new String(EventJson.renderEvent(1, event), StandardCharsets.UTF_8).contains("\"estimated\":true");
+    }
+
+    private void assertFirstEventEstimated(EventType type) {
+        assertThat(isEstimated(scenario.getEvents(type).getFirst()))
+                .as("estimated of the first %s", type)
+                .isTrue();
+    }
+
+    private void transferAfterUndeliveredHangup() {
+        CommandResult caller = originateCall("talk-4000", "");
+        scenario.sendCommand(caller.getCallId(), "{'type':'start_recording'}");
+        CommandResult agent = scenario.sendCommand(caller.getCallId(), "{'type':'dial','to':'1','trunk':'manual'}");
+        scenario.sendLegCommand(agent.getCallId(), "answer", agent.getLegId());
+        runSeconds(2);
+        scenario.simulation.getNetwork().isolate(TRUNK_ID);
+        runSeconds(7);
+        transferToQueue(caller);
+        runSeconds(4);
+        scenario.simulation.getNetwork().heal();
+        runSeconds(3);
+    }
+
+    private CommandResult dialAgentWithUndeliveredAnswer(CommandResult caller) {
+        scenario.sendCommand(caller.getCallId(), "{'type':'enqueue','queue':'sales'}");
+        CommandResult agent = scenario.sendCommand(
+                caller.getCallId(), "{'type':'dial','to':'no-answer','agent_id':'a','trunk':'simulator'}");
+        runSeconds(1);
+        scenario.simulation.getNetwork().isolate(TRUNK_ID);
+        runSeconds(2);
+        sendSignal(agent, Signal.newBuilder().setType(Signal.Type.ANSWER));
+        runSeconds(5);
+        return agent;
+    }
+
+    private void transferToQueue(CommandResult leg) {
+        scenario.sendCommand(
+                leg.getCallId(), "{'type':'blind_transfer','queue':'overflow','leg_id':'" + leg.getLegId() + "'}");
     }
 
     private CommandResult createQueuedCaller() {

@@ -54,6 +54,28 @@ class MaskingScenariosTest {
         stepTrunkClock(-clockErrorMillis);
     }
 
+    @Test
+    void masksByAgeOfKeysThatAdapterDatesWithSlowClock() {
+        var machine = scenario.simulation.getMachine(TRUNK_ID);
+        stepTrunkClock(-30_000);
+        startGather(SENSITIVE_GATHER);
+        runMillis(500);
+        long sensitiveKeyMicros = machine.getWallMicros();
+        scenario.sendLegCommand(caller.getCallId(), "stop_gather", caller.getLegId());
+        startGather("'max_digits':1");
+        runMillis(2500);
+        sendSignal(Signal.newBuilder().setType(Signal.Type.DTMF).setDigit("4").setOccurredAtMicros(sensitiveKeyMicros));
+        sendSignal(Signal.newBuilder()
+                .setType(Signal.Type.DTMF)
+                .setDigit("7")
+                .setOccurredAtMicros(machine.getWallMicros()));
+        runMillis(1000);
+        stepTrunkClock(30_000);
+
+        assertThat(joinTexts(EventType.DTMF_RECEIVED)).isEqualTo("X7");
+        assertThat(listGatheredDigits()).containsExactly("", "7");
+    }
+
     @ParameterizedTest
     @ValueSource(longs = {-5000, -700, 0, 5000})
     void gathersExactlyTheKeysAfterItsStart(long clockErrorMillis) {

@@ -1,0 +1,8 @@
+# A leg kept a fast trunk clock after its correction
+
+- **Found by:** an independent test of clocks (a model).
+- **Symptom:** The trunk's clock was 8 s ahead at the start of an inbound leg, and was then corrected. A hangup that a cut delayed by 6 s was billed 6 s late, with no `estimated`.
+- **Cause:** `TrunkLeg` kept its highest clock offset for the leg's life, so that a clock that moves back shortens no bill.
+- **Fix:** The leg's clock follows the wall clock back as far as the cluster's time. It stays at or above the offset of the last billed signal, because the owner shifts later signals by that signal's error.
+- **Cost:** One field per leg in the trunk. The offset does not decrease while the leg has an unconfirmed signal, or before the trunk knows the cluster's time.
+- **Test:** `BillingScenariosTest.billsDelayedHangupAfterFastTrunkClockIsCorrected`
