@@ -25,6 +25,9 @@ import java.util.random.RandomGenerator;
  * an old offset is valid only if it names one of those events.
  */
 public record OffsetMap(OffsetHistory history) {
+    /** Bounds the outage that a large restore adds, below the readiness timeout of {@code up}. */
+    private static final long MAX_BASE_DELAY_MICROS = 60_000_000;
+
     /** Release 0.1.0 shifted the offsets by this distance times the generation's number. */
     private static final long LEGACY_SHIFT_PER_GENERATION = 10_000_000_000_000L;
 
@@ -51,7 +54,7 @@ public record OffsetMap(OffsetHistory history) {
      * {@code eventCount} restored events, so that another restore of the same backup starts above them.
      */
     public long getBaseDelayMicros(long eventCount) {
-        return history.getBasePending() ? eventCount : 0;
+        return history.getBasePending() ? Math.min(eventCount, MAX_BASE_DELAY_MICROS) : 0;
     }
 
     /** Returns the step with which the leader starts its term if {@link #needsBase}. */

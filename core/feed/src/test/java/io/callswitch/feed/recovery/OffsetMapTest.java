@@ -14,6 +14,15 @@ class OffsetMapTest {
     private static final long NOW_MICROS = 1_800_000_000_000_000L;
 
     @Test
+    void delaysARestoredFeedByAtMostOneMinute() {
+        var offsets =
+                new OffsetMap(OffsetHistory.newBuilder().setBasePending(true).build());
+
+        assertThat(offsets.getBaseDelayMicros(5_000_000)).isEqualTo(5_000_000);
+        assertThat(offsets.getBaseDelayMicros(1_000_000_000)).isEqualTo(60_000_000);
+    }
+
+    @Test
     void replaysLegacyRecoveryAndTranslatesItsOffsetsAfterNextOne() {
         var legacyGeneration = new Generation(2);
         OffsetMap legacy = new OffsetMap(OffsetHistory.getDefaultInstance())
