@@ -7,3 +7,4 @@
 - **Cost:** such timers fire 3 s later.
 - **Test:** `BillingScenariosTest.waitsForRetriedSignalOfManualTrunkAfterOutage`.
 - **Second fix:** a retry that a release has overtaken by over 1 s gets 409 instead of 200 (`ShardKnownIssuesTest.rejectsPostedSignalThatReleaseOvertook`). A closer one is an ordinary race, for which existing clients expect 200.
+- **Open:** a signal from the last second before its leg's release gets success and no event. `ShardKnownIssuesTest.savesOrRejectsPostedSignalFromLastSecondBeforeRelease` is an expected failure.

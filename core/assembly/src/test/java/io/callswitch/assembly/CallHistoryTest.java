@@ -5,6 +5,7 @@ import static io.callswitch.assembly.TestCluster.getErrorCode;
 import static io.callswitch.assembly.TestCluster.getValue;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.WireFormat;
 import io.callswitch.calls.Calls;
 import io.callswitch.delivery.Lease;
 import io.callswitch.feed.Feed;
@@ -12,6 +13,7 @@ import io.callswitch.feed.Partitioning;
 import io.callswitch.feed.Subscription;
 import io.callswitch.feed.SubscriptionKey;
 import io.callswitch.feed.Subscriptions;
+import io.callswitch.feed.proto.Checkpoint;
 import io.callswitch.feed.proto.Filter;
 import io.callswitch.history.CallHistory;
 import io.callswitch.history.CallPage;
@@ -31,14 +33,18 @@ import io.callswitch.protocol.proto.Event;
 import io.callswitch.protocol.proto.EventType;
 import io.callswitch.protocol.proto.Leg;
 import io.callswitch.replication.ReplicationSettings;
+import io.callswitch.runtime.DiskFile;
 import io.callswitch.testing.ExpectedFailure;
 import io.callswitch.testkit.SimulatedMachine;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Objects;
@@ -48,6 +54,7 @@ import java.util.TreeSet;
 import java.util.random.RandomGenerator;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import java.util.zip.CRC32C;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -387,6 +394,51 @@ class CallHistoryTest {
 
         assertThat(getErrorCode(findOffset(highestMicros - 1))).isEqualTo(ErrorCode.CURSOR_EXPIRED);
         assertThat(getValue(findOffset(highestMicros))).isEqualTo(getFeed().getFloorOffset());
+    }
+
+    @Test
+    @ExpectedFailure(bug = "delivery-1", message = "search in segments of 0.2.0")
+    void refusesATimeIfALaterEventOfALegacySegmentHasExpired() {
+        cluster.simulation.getMachine("switch-2").jumpWallClock(-SECOND / 5);
+        runCalls(60);
+        List<Long> timesMicros =
+                cluster.readFeed(GATEWAY_ID).stream().map(Event::getTimeMicros).toList();
+        int firstOffset = getMachine().getDisk().listDirectory("events").stream()
+                .filter(name -> name.endsWith(".segment"))
+                .mapToInt(name -> Integer.parseInt(name.replace(".segment", "")))
+                .filter(offset -> offset > 1 && offset <= timesMicros.size())
+                .filter(offset -> Collections.max(timesMicros.subList(0, offset - 1)) > timesMicros.get(offset - 1))
+                .max()
+                .orElseThrow();
+        long searchMicros = timesMicros.get(firstOffset - 1);
+        expireEventsThrough(getFeed().getFloorOffset() + firstOffset - 1);
+        assertThat(getErrorCode(findOffset(searchMicros))).isEqualTo(ErrorCode.CURSOR_EXPIRED);
+
+        removeCheckpointTime(firstOffset);
+        restartGateway();
+
+        Result<Long> result = findOffset(searchMicros);
+        assertThat(result).as("search in segments of 0.2.0").isInstanceOf(Result.Failure.class);
+        assertThat(getErrorCode(result)).isEqualTo(ErrorCode.CURSOR_EXPIRED);
+    }
+
+    /** Renumbers {@code max_time_micros}, which 0.2.0 did not write, to an unknown field, so that no record moves. */
+    private void removeCheckpointTime(long firstOffset) {
+        String path = String.format(Locale.ROOT, "events/%018d.segment", firstOffset);
+        try (DiskFile file = getMachine().getDisk().openFile(path)) {
+            ByteBuffer header = ByteBuffer.allocate(3 * Integer.BYTES);
+            file.read(0, header);
+            byte[] record = new byte[header.capacity() + header.getInt(Integer.BYTES)];
+            file.read(0, ByteBuffer.wrap(record));
+            int tagIndex = record.length - Long.BYTES - 1;
+            assertThat(record[tagIndex] >> 3).isEqualTo(Checkpoint.MAX_TIME_MICROS_FIELD_NUMBER);
+            record[tagIndex] = (15 << 3) | WireFormat.WIRETYPE_FIXED64;
+            var checksum = new CRC32C();
+            checksum.update(ByteBuffer.allocate(2 * Long.BYTES).putLong(0, firstOffset));
+            checksum.update(record, Integer.BYTES, record.length - Integer.BYTES);
+            file.write(0, ByteBuffer.wrap(record).putInt(0, (int) checksum.getValue()));
+            file.sync();
+        }
     }
 
     private void expireEventsThrough(long offset) {

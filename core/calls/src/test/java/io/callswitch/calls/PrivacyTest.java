@@ -203,4 +203,15 @@ class PrivacyTest extends CallFixture {
         assertThat(String.join("", node.findValues("dtmf.received", "/data/digit")))
                 .endsWith(expectedDigits);
     }
+
+    @Test
+    @ExpectedFailure(bug = "J16", message = "9123")
+    void ignoresKeyOfManualTrunkThatPrecedesPlainGather() {
+        node.advanceTime(5000);
+        sendLegCommand(caller, "'gather','max_digits':4");
+        sendSignalAt(caller, "'dtmf','digit':'9'", -2000);
+        sendDigits("1234");
+
+        assertThat(node.findValues("gather.finished", "/data/digits")).containsExactly("1234");
+    }
 }

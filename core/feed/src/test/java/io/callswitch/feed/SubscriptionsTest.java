@@ -8,6 +8,7 @@ import io.callswitch.feed.proto.Filter;
 import io.callswitch.protocol.ClusterSetting;
 import io.callswitch.protocol.ErrorCode;
 import io.callswitch.protocol.Result;
+import io.callswitch.testing.ExpectedFailure;
 import io.callswitch.testkit.LinkConditions;
 import java.util.ArrayList;
 import java.util.List;
@@ -53,6 +54,42 @@ class SubscriptionsTest {
 
         cluster.simulation.runFor(2 * Subscriptions.SESSION_TIMEOUT_MICROS);
         assertThat(cluster.awaitValue(voter.get()).holder().connection()).isNull();
+    }
+
+    @Test
+    void keepsBalancedConnectionAfterPausedLeaderResumes() {
+        assertConnectionSurvivesLeaderPause(/* balanced= */ true);
+    }
+
+    @Test
+    @ExpectedFailure(bug = "sdk-4", message = "connection after the pause")
+    void keepsUnbalancedConnectionAfterPausedLeaderResumes() {
+        assertConnectionSurvivesLeaderPause(/* balanced= */ false);
+    }
+
+    /** The leader pauses while it times a silence of the consumer's gateway, which lasts half the session timeout. */
+    private void assertConnectionSurvivesLeaderPause(boolean balanced) {
+        activateFormat3();
+        cluster.awaitValue(learner.put());
+        var consumer = new ConsumerIdentity("first", 1, "", /* standby= */ true, balanced);
+        long epoch = cluster.awaitValue(learner.connect(consumer)).consumerEpoch();
+        String leaderId = cluster.getLeaderId();
+        cluster.getMachine(learner.nodeId()).pause();
+        cluster.simulation.runFor(Subscriptions.SESSION_TIMEOUT_MICROS / 2);
+        cluster.getMachine(leaderId).pause();
+        cluster.simulation.getNetwork().isolate(leaderId);
+        cluster.getMachine(learner.nodeId()).resume();
+        cluster.simulation.runFor(Subscriptions.SESSION_TIMEOUT_MICROS);
+        assertThat(cluster.awaitValue(learner.acknowledge(epoch, 0)).holder().connection())
+                .isNotNull();
+
+        cluster.simulation.getNetwork().heal();
+        cluster.getMachine(leaderId).resume();
+        cluster.simulation.runFor(Subscriptions.SESSION_TIMEOUT_MICROS / 2);
+
+        assertThat(cluster.awaitValue(learner.get()).holder().connection())
+                .as("connection after the pause")
+                .isNotNull();
     }
 
     @Test

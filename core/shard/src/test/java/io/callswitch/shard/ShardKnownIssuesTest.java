@@ -63,6 +63,26 @@ class ShardKnownIssuesTest {
     }
 
     @Test
+    @ExpectedFailure(bug = "signals-5", message = "events of the confirmed signal")
+    void savesOrRejectsPostedSignalFromLastSecondBeforeRelease() {
+        TestCluster.NODE_IDS.forEach(id -> cluster.getNode(id).formats.raiseActiveFormat(3));
+        cluster.runFor(5 * SECOND);
+        Signal digit = TestCluster.createSignal(call, 1, Signal.Type.DTMF).toBuilder()
+                .setDigit("1")
+                .setOccurredAtMicros(cluster.getMachine(GATEWAY).getWallMicros())
+                .build();
+        cluster.runFor(SECOND / 2);
+        runCommand(cluster.createCommand(Command.Type.HANGUP));
+
+        boolean confirmed = cluster.sendSignal(digit).awaitError() == null;
+        cluster.runFor(SECOND);
+
+        assertThat(cluster.feed.getEvents(EventType.DTMF_RECEIVED))
+                .as("events of the confirmed signal")
+                .hasSize(confirmed ? 1 : 0);
+    }
+
+    @Test
     void appliesPostedHangupAtOnceAfterHandoff() {
         runCommand(cluster.createCommand(Command.Type.DIAL).setTo("200"));
         cluster.runFor(5 * SECOND);

@@ -16,6 +16,7 @@ import io.callswitch.feed.proto.Filter;
 import io.callswitch.protocol.ProblemException;
 import io.callswitch.protocol.proto.Event;
 import io.callswitch.protocol.proto.EventType;
+import io.callswitch.testing.ExpectedFailure;
 import io.callswitch.testkit.SimulatedDisk;
 import io.callswitch.testkit.SimulatedMachine;
 import io.callswitch.testkit.Simulation;
@@ -410,6 +411,27 @@ class SegmentLogTest {
 
         assertThat(replay.parts)
                 .hasSizeBetween(ReplayPlanner.MAX_DISTANCE_SEGMENTS / 4, ReplayPlanner.MAX_DISTANCE_SEGMENTS);
+    }
+
+    @Test
+    @ExpectedFailure(bug = "J21", message = "open files of the replay")
+    void keepsReplayWithinDescriptorReserveIfCheckpointIsOverdue() {
+        int reservedDescriptorCount = 512;
+        var counter = new OpenFileCounter();
+        var log = new SegmentLog(counter.wrapDisk(disk), SETTINGS, /* servesSnapshots= */ true);
+        while (listSegmentFiles().size() <= reservedDescriptorCount + 1) {
+            for (int index = 0; index < 500; index++) {
+                script.endCall(script.createCall(0));
+            }
+            appendScript(log);
+        }
+        assertThat(counter.getMaxOpenCount()).isLessThan(10);
+
+        assertLiveCalls(log);
+
+        assertThat(counter.getMaxOpenCount())
+                .as("open files of the replay")
+                .isLessThanOrEqualTo(reservedDescriptorCount);
     }
 
     @Test
