@@ -5,4 +5,5 @@
 - **Cause:** The trunk masks by its last directive, and discarded the key.
 - **Fix:** It keeps the key until the signal is confirmed. If the signal's [cluster time](cluster-3-wrong-clock-unmasked-keys.md) is after the masking, the owner asks for the key before it applies the signal. Sending every key was rejected, because card numbers would leave the trunk.
 - **Cost:** One round trip for each such key. Needs format 3 and a trunk of 0.3.0.
+- **Open:** Since [clocks-2](clocks-2-withheld-keys-saved-in-clear.md), a key outside a plain gather stays `X`, so the second test is an expected failure.
 - **Test:** `MaskingScenariosTest.transmitsOnlyTheDigitsThatFollowMasking`, `BillingScenariosTest.savesKeyThatFollowsTerminatorDuringCut`

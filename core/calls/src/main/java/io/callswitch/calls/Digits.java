@@ -87,11 +87,17 @@ public final class Digits {
         return gather.getSensitive() && !digit.equals(gather.getTerminator()) ? MASK : digit;
     }
 
-    /** Returns whether the trunk masked the key of {@code signal} only because it had not learned of the masking's end. */
+    /**
+     * Returns whether the key that the trunk masked in {@code signal} was typed during a plain gather. Any other key may be meant
+     * for a sensitive gather that the application could not start yet, because the end of the previous one was delayed too.
+     */
     static boolean needsWithheldDigit(WireLeg leg, Signal signal, InputTime time) {
         return signal.getDigitWithheld()
                 && time.clusterMicros() != 0
+                && leg.hasGather()
                 && !leg.isMasked()
+                && time.clusterMicros() >= leg.getGather().getStartedAtMicros()
+                && !isAfterTimeout(leg, time)
                 && !precedesUnmasking(leg, time);
     }
 

@@ -169,9 +169,10 @@ public final class TrunkClient {
         if (request.getLegIdsCount() == 0 && request.getUnmaskedSequenceByLegCount() == 0) {
             clusterTime.recordSample(request.getNodeId(), request.getTimeMicros(), scheduler.getMonotonicMicros());
         }
+        long clusterOffsetMicros = request.getTimeMicros() - scheduler.getMonotonicMicros();
         request.getUnmaskedSequenceByLegMap().forEach((legId, signalSequence) -> {
             TrunkLeg leg = legs.get(legId);
-            Signal unmasked = leg == null ? null : leg.unmaskSignal(signalSequence);
+            Signal unmasked = leg == null ? null : leg.unmaskSignal(signalSequence, clusterOffsetMicros);
             if (unmasked != null) {
                 links.obtainBatch(nodeId).addSignals(unmasked);
             }

@@ -16,6 +16,10 @@ import org.jspecify.annotations.Nullable;
 /** The trunk's end of one leg. */
 public final class TrunkLeg {
     private static final String MASKED_DIGIT = "X";
+
+    /** The error of a key's cluster time that the owner allows for when it compares that time with the end of a masking. */
+    private static final long MAX_CLUSTER_TIME_ERROR_MICROS = 1_000_000;
+
     private static final Set<Signal.Type> BILLED_TYPES =
             EnumSet.of(Signal.Type.ANSWER, Signal.Type.HOLD, Signal.Type.UNHOLD, Signal.Type.HANGUP);
 
@@ -28,7 +32,7 @@ public final class TrunkLeg {
 
     private final String legId;
     private final List<String> playbackIds = new ArrayList<>();
-    private final Map<Long, String> withheldDigitsBySequence = new HashMap<>();
+    private final Map<Long, WithheldDigit> withheldDigitsBySequence = new HashMap<>();
     private String callId;
     private @Nullable Directive directive;
     private boolean released;
@@ -162,13 +166,20 @@ public final class TrunkLeg {
         return true;
     }
 
-    /** Restores the withheld key of an unconfirmed signal, and returns that signal. Returns null if it withholds none. */
+    /**
+     * Restores the withheld key of an unconfirmed signal, and returns that signal. Returns null if it withholds none. Discards the
+     * key instead if {@code clusterOffsetMicros}, which is that of the owner's request, shows that the cluster's clock may have
+     * stepped back: the owner has then compared times from both sides of the step.
+     */
     @Nullable
-    Signal unmaskSignal(long signalSequence) {
-        String digit = withheldDigitsBySequence.remove(signalSequence);
-        if (digit == null) {
+    Signal unmaskSignal(long signalSequence, long clusterOffsetMicros) {
+        WithheldDigit withheld = withheldDigitsBySequence.remove(signalSequence);
+        if (withheld == null) {
             return null;
         }
+        String digit = withheld.clusterOffsetMicros() - clusterOffsetMicros > MAX_CLUSTER_TIME_ERROR_MICROS
+                ? MASKED_DIGIT
+                : withheld.digit();
         Signal unmasked = null;
         for (int count = unconfirmedSignals.size(); count > 0; count--) {
             Signal signal = unconfirmedSignals.remove();
@@ -207,7 +218,8 @@ public final class TrunkLeg {
                 && !builder.getDigit().isEmpty()
                 && directive.getMaskDigits()
                 && Character.isDigit(builder.getDigit().charAt(0))) {
-            withheldDigitsBySequence.put(lastSignalSequence + 1, builder.getDigit());
+            withheldDigitsBySequence.put(
+                    lastSignalSequence + 1, new WithheldDigit(builder.getDigit(), clusterMicros - monotonicMicros));
             builder.setDigit(MASKED_DIGIT).setDigitWithheld(true);
         } else {
             builder.clearDigitWithheld();
@@ -225,4 +237,7 @@ public final class TrunkLeg {
         unconfirmedSignals.add(signal);
         return signal;
     }
+
+    /** {@code clusterOffsetMicros} is the estimated cluster time minus the monotonic time when {@code digit} was typed. */
+    private record WithheldDigit(String digit, long clusterOffsetMicros) {}
 }

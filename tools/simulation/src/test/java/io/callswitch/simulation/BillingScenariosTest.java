@@ -804,6 +804,7 @@ class BillingScenariosTest {
     }
 
     @Test
+    @ExpectedFailure(bug = "signals-4", message = "keys after the terminator")
     void savesKeyThatFollowsTerminatorDuringCut() {
         CommandResult caller = originateCall("100", "");
         scenario.sendCommand(

@@ -117,6 +117,39 @@ class MaskingScenariosTest {
         assertThat(transmittedDigits).containsExactlyInAnyOrder("X", "1", "2", "0");
     }
 
+    @Test
+    void masksKeysOfSecondSensitiveGatherThatCutDelays() {
+        startGather(SENSITIVE_GATHER);
+        typeKeys("4111");
+        scenario.simulation.getNetwork().isolate(TRUNK_ID);
+        typeKeys("#");
+        runMillis(1500);
+        typeKeys("9876#");
+        healCut();
+
+        assertThat(joinTexts(EventType.DTMF_RECEIVED)).isEqualTo("XXXX#XXXX#");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void masksKeysBeforeStopGatherWhenClusterClockStepsBack(boolean plainGatherFollows) {
+        startGather(SENSITIVE_GATHER);
+        runMillis(1000);
+        scenario.simulation.getNetwork().isolate(TRUNK_ID);
+        stepClusterClock(-5000);
+        runMillis(6000);
+        typeKeys("4111");
+        scenario.sendLegCommand(caller.getCallId(), "stop_gather", caller.getLegId());
+        if (plainGatherFollows) {
+            startGather("'max_digits':4");
+        }
+        runMillis(6000);
+        healCut();
+
+        assertThat(joinTexts(EventType.DTMF_RECEIVED)).isEqualTo("XXXX");
+        stepClusterClock(5000);
+    }
+
     private void startGather(String fields) {
         scenario.sendCommand(
                 caller.getCallId(), "{'type':'gather','leg_id':'" + caller.getLegId() + "'," + fields + "}");
@@ -136,6 +169,10 @@ class MaskingScenariosTest {
 
     private void stepTrunkClock(long millis) {
         scenario.simulation.getMachine(TRUNK_ID).jumpWallClock(millis * 1000);
+    }
+
+    private void stepClusterClock(long millis) {
+        scenario.cluster.getNodes().forEach(node -> node.getMachine().jumpWallClock(millis * 1000));
     }
 
     private void healCut() {
