@@ -4,6 +4,8 @@
 - **How it showed:** 30 calls with 250 legs and 1,024 playbacks had one deadline. Other calls failed for over a minute.
 - **Cause:** `CallTimers.fireDueTimers` ended all due calls in one task, so the owner was deposed before it committed. The budget of [calls-17](calls-17-state-copies-in-flight.md) counted only the small state of an ended call.
 - **Fix:** That budget also counts the state that each event copies. The end of a large call therefore commits before the next is computed, whether a timer, a command or a lost trunk causes it.
+- **Second cause:** The script still failed after that. After a stall, timers wait 3 s for the `manual` trunk. The owner computed and discarded the end of every due call meanwhile, which was the next stall.
+  It now checks for that wait first. Only the script shows this, because computation takes no simulated time. An end that waits for a connected trunk is still computed at each attempt.
 - **Cost:** A shard ends about one such call a tick.
 - **Open:** With both fixes, on 8 cores at a load average near 55, no other command failed, but 13 of the 30 calls were still live after 60 s. Probably one end alone counted as a stall there, and restarted the wait.
 - **Test:** `InFlightBudgetTest`, for the first cause. A simulated test of the timers also passed without the fix, and was removed.

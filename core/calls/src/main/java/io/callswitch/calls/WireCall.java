@@ -216,7 +216,7 @@ public final class WireCall extends WireMessage {
         return null;
     }
 
-    long getEndDeadlineMicros() {
+    public long getEndDeadlineMicros() {
         return getLong(CallState.END_DEADLINE_MICROS_FIELD_NUMBER);
     }
 

@@ -1,5 +1,6 @@
 package io.callswitch.shard.owner;
 
+import io.callswitch.protocol.Trunks;
 import io.callswitch.calls.CallEngine;
 import io.callswitch.calls.EndTime;
 import io.callswitch.calls.Transition;
@@ -121,10 +122,11 @@ final class CallTimers {
     private boolean expireTimers(WireCall call, boolean polling) {
         LegLiveness liveness = proposer.getLiveness();
         long nowMicros = proposer.getNowMicros();
-        Transition transition = CallEngine.expireTimers(call, proposer, liveness::hasAllDigits);
+        boolean endUnconfirmed = mayLackSignalsBeforeEnd(call, nowMicros);
+        Transition transition = endUnconfirmed ? Transition.EMPTY : CallEngine.expireTimers(call, proposer, liveness::hasAllDigits);
         boolean waitsForPeer =
                 EndTime.listUnconfirmedPeers(call, proposer).stream().anyMatch(releaseWaits::isReachable);
-        boolean releaseUnconfirmed = waitsForPeer || isUnconfirmed(transition);
+        boolean releaseUnconfirmed = endUnconfirmed || waitsForPeer || isUnconfirmed(transition);
         if (polling && (releaseUnconfirmed || !streamDueGathers(call, nowMicros).allMatch(liveness::hasAllDigits))) {
             releaseWaits.requestReports(call, List.of());
             updateDeadline(
@@ -145,6 +147,16 @@ final class CallTimers {
             node.incrementCounter(Name.TIMER_EXPIRIES);
         }
         return fired;
+    }
+
+    /**
+     * Avoids computing an end that would be discarded. For many large calls that work stalls the owner, and each stall restarts the
+     * wait for the signals of the manual trunk.
+     */
+    private boolean mayLackSignalsBeforeEnd(WireCall call, long nowMicros) {
+        long deadlineMicros = call.getEndDeadlineMicros();
+        return CallEngine.isDue(deadlineMicros, nowMicros)
+                && call.getLegs().stream().anyMatch(leg -> leg.hasTrunk(Trunks.MANUAL) && proposer.mayLackSignals(leg, deadlineMicros));
     }
 
     private boolean isUnconfirmed(Transition transition) {
