@@ -1,12 +1,12 @@
 package io.callswitch.shard.owner;
 
-import io.callswitch.protocol.Trunks;
 import io.callswitch.calls.CallEngine;
 import io.callswitch.calls.EndTime;
 import io.callswitch.calls.Transition;
 import io.callswitch.calls.WireCall;
 import io.callswitch.calls.WireLeg;
 import io.callswitch.protocol.CallIds;
+import io.callswitch.protocol.Trunks;
 import io.callswitch.runtime.Scheduler;
 import io.callswitch.shard.owner.OwnerCounters.Name;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
@@ -123,7 +123,8 @@ final class CallTimers {
         LegLiveness liveness = proposer.getLiveness();
         long nowMicros = proposer.getNowMicros();
         boolean endUnconfirmed = mayLackSignalsBeforeEnd(call, nowMicros);
-        Transition transition = endUnconfirmed ? Transition.EMPTY : CallEngine.expireTimers(call, proposer, liveness::hasAllDigits);
+        Transition transition =
+                endUnconfirmed ? Transition.EMPTY : CallEngine.expireTimers(call, proposer, liveness::hasAllDigits);
         boolean waitsForPeer =
                 EndTime.listUnconfirmedPeers(call, proposer).stream().anyMatch(releaseWaits::isReachable);
         boolean releaseUnconfirmed = endUnconfirmed || waitsForPeer || isUnconfirmed(transition);
@@ -156,7 +157,8 @@ final class CallTimers {
     private boolean mayLackSignalsBeforeEnd(WireCall call, long nowMicros) {
         long deadlineMicros = call.getEndDeadlineMicros();
         return CallEngine.isDue(deadlineMicros, nowMicros)
-                && call.getLegs().stream().anyMatch(leg -> leg.hasTrunk(Trunks.MANUAL) && proposer.mayLackSignals(leg, deadlineMicros));
+                && call.getLegs().stream()
+                        .anyMatch(leg -> leg.hasTrunk(Trunks.MANUAL) && proposer.mayLackSignals(leg, deadlineMicros));
     }
 
     private boolean isUnconfirmed(Transition transition) {
