@@ -33,6 +33,9 @@ final class SignalProgress {
     /** The monotonic time since which the owner has served without an interruption. */
     private long servingSinceMicros;
 
+    /** A manual signal from before this monotonic time has had an uninterrupted retry period, which no later outage repeats. */
+    private long retriedThroughMicros = Long.MIN_VALUE;
+
     SignalProgress(SwitchContext node) {
         this.node = node;
         lastTickMicros = node.getMonotonicMicros();
@@ -43,6 +46,11 @@ final class SignalProgress {
     void checkTimeouts(long nowMicros, boolean serving) {
         if (!serving || wasPaused(nowMicros)) {
             servingSinceMicros = nowMicros;
+        }
+        // A timer that fires before the next tick can stall the owner, so the period counts as complete one tick early.
+        long retryStartMicros = nowMicros + node.settings().tickMicros() - RETRY_PERIOD_MICROS;
+        if (retryStartMicros >= servingSinceMicros) {
+            retriedThroughMicros = retryStartMicros;
         }
         lastTickMicros = nowMicros;
         removeExpiredRecords(reportsByLeg, nowMicros);
@@ -101,7 +109,9 @@ final class SignalProgress {
         }
         long ageMicros = node.actionClock().getWallMicros() - timeMicros;
         if (leg.hasTrunk(Trunks.MANUAL)) {
-            return getServingMicros() < RETRY_PERIOD_MICROS && precedesService(timeMicros);
+            return getServingMicros() < RETRY_PERIOD_MICROS
+                    && precedesService(timeMicros)
+                    && node.actionClock().getMonotonicMicros() - ageMicros > retriedThroughMicros;
         }
         long toleranceMicros =
                 leg.isAnswered() && !leg.hasGather() ? Math.max(0, EndTime.MAX_UNCONFIRMED_MICROS - ageMicros) : 0;
