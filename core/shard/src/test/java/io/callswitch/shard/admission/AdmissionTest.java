@@ -284,6 +284,14 @@ class AdmissionTest {
     }
 
     @Test
+    @ExpectedFailure(bug = "J40", message = "delay of live calls")
+    void keepsLatencyAtTheStartOfCapacityLoss() {
+        cluster.actionsPerSecond = 17_000;
+        cluster.runSeconds(20);
+        assertThat(cluster.maxDelayMillis).as("delay of live calls").isLessThan(200);
+    }
+
+    @Test
     void ignoresDelayOfDegradedNode() {
         cluster.health = Health.DEGRADED;
         cluster.baseLatencyMillis = 2_000;
