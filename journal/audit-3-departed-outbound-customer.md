@@ -5,4 +5,5 @@
 - **Cause:** Both checks covered only inbound customers.
 - **Fix:** They also use `Customers.hasCallerDeparted`.
 - **Test:** `CustomersTest.dropsDepartedOutboundCustomerInBlindTransferOfAgent` and `presentsCompanyNumberToAgentAfterOutboundCustomerHasLeft`
-- **Open:** After a customer who withheld the number has left an agent who dialed in, a dialed leg has no `from`, because the join erased it. The expected failure is `presentsCalledNumberAfterAnonymousCustomerHasLeft`.
+- **Second fix:** After a customer who withheld the number had left an agent who dialed in, a dialed leg had no `from`, because the join erased it.
+  Such a join now takes the addresses of the customer's call, so the called number is presented (`presentsCalledNumberAfterAnonymousCustomerHasLeft`).

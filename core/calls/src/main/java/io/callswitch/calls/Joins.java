@@ -130,6 +130,11 @@ final class Joins {
         String caller = command.getDropLegIdsCount() > 0 || keptLegs.stream().anyMatch(WireLeg::hasAgent)
                 ? Customers.selectNumber(keptLegs, callerSide.getCaller())
                 : callerSide.getCaller();
+        WireCall peerSide = callerSide.getCallId().equals(addressed.getCallId()) ? other : addressed;
+        if (caller.isEmpty() && !callerSide.getFrom().isEmpty() && peerSide.isFromCustomer()) {
+            // The target gets no from, so it needs the called number once that customer has left.
+            callerSide = peerSide;
+        }
         // An absent caller reads as from, so a withheld number needs both to be absent.
         String from = caller.isEmpty() ? "" : callerSide.getFrom();
         target.setAddresses(from, callerSide.getTo());
@@ -168,12 +173,15 @@ final class Joins {
 
     /** Returns the source whose addresses the target takes. */
     private static WireCall selectCallerSide(WireCall addressed, WireCall other) {
+        WireCall supervisedSource = findSupervisedSource(addressed, other);
+        if (supervisedSource != null) {
+            return supervisedSource;
+        }
         boolean addressedOutdated = Customers.isFromDepartedCustomer(addressed);
         if (addressedOutdated != Customers.isFromDepartedCustomer(other)) {
-            WireCall supervisedSource = findSupervisedSource(addressed, other);
-            return supervisedSource != null ? supervisedSource : addressedOutdated ? other : addressed;
+            return addressedOutdated ? other : addressed;
         }
-        return hasInboundLeg(other) && !hasInboundLeg(addressed) ? other : addressed;
+        return hasInboundParty(other) && !hasInboundParty(addressed) ? other : addressed;
     }
 
     private static WireCall assignRole(WireCall other, Command command) {
@@ -194,7 +202,7 @@ final class Joins {
         }
     }
 
-    private static boolean hasInboundLeg(WireCall call) {
-        return !Calls.filterLegs(call.getLegs(), WireLeg::isInbound).isEmpty();
+    private static boolean hasInboundParty(WireCall call) {
+        return !Calls.filterLegs(call.listParties(), WireLeg::isInbound).isEmpty();
     }
 }

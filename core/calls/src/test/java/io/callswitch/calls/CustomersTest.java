@@ -2,7 +2,6 @@ package io.callswitch.calls;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.callswitch.testing.ExpectedFailure;
 import org.junit.jupiter.api.Test;
 
 class CustomersTest extends CallFixture {
@@ -13,7 +12,6 @@ class CustomersTest extends CallFixture {
     private final String customer = answerLeg(dialLeg(agent, "'to':'" + NUMBER + "'"));
 
     @Test
-    @ExpectedFailure(bug = "audit-3", message = "presented number")
     void presentsCalledNumberAfterAnonymousCustomerHasLeft() {
         String inboundAgent = createLeg("'incoming','from':'2043','to':'9000','agent_id':'a3','keep_alone':true");
         String anonymous = createLeg("'incoming','to':'800'");
@@ -25,6 +23,25 @@ class CustomersTest extends CallFixture {
                         .getFrom())
                 .as("presented number")
                 .isEqualTo("800");
+    }
+
+    @Test
+    void keepsAddressesOfOutboundCallAfterMonitorDialsIn() {
+        String monitor = createLeg("'incoming','from':'2099','to':'9000','agent_id':'supervisor'");
+        joinCalls(agent, "'conference','role':'monitor'", monitor);
+
+        assertThat(readCall(agent).get("from").asString()).isEqualTo("800");
+        assertThat(node.directives.get(dialLeg(agent, "'to':'+15550178'")).getFrom())
+                .isEqualTo("800");
+    }
+
+    @Test
+    void prefersInboundPartyToInboundMonitorInJoin() {
+        String monitor = createLeg("'incoming','from':'2099','to':'9000','agent_id':'supervisor'");
+        joinCalls(agent, "'conference','role':'monitor'", monitor);
+        joinCalls(agent, "'conference'", createCaller());
+
+        assertThat(readCall(agent).get("from").asString()).isEqualTo("+15550100");
     }
 
     @Test
