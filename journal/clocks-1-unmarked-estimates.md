@@ -1,7 +1,9 @@
-# Some figures that close during a trunk cut are not marked as estimates
+# Some figures that closed during a trunk cut were not marked as estimates
 
 - **Found by:** an independent test of clocks (a model).
-- **Symptom:** A phone answers or hangs up during a cut, and a `blind_transfer` or the hangup of a leg follows 5 s later. The other party's bill, the queue stay or the recording is 5 s too long, with no `estimated`.
-- **Cause:** `CallEditor.isEstimatedThrough` reads the parties of its own call, and the target of a split lacks those of the other target. The state also does not record that an earlier departure or join was an estimate (`Departures`).
-- **Fix:** None yet. The targets of a split need the parties of its source, and the state needs that mark.
-- **Test:** The four expected failures with this id in `BillingScenariosTest`. None covers a recording that ends at the estimated hangup of the other party.
+- **Symptom:** A phone answered or hung up during a cut, and a `blind_transfer` or the hangup of a leg followed 5 s later. The other party's bill, the queue stay or the recording was 5 s too long, with no `estimated`.
+- **Cause:** `CallEditor.isEstimatedThrough` read only the parties that its own call still had. The target of a split lacks those of the other target, and a stay outlasts a canceled offer.
+  A release that `Departures` moved from a delayed hangup to a later join or departure counted as exact.
+- **Fix:** The targets of a split use the parties of its source. A stay stores the mark when an unconfirmed party leaves its call. What a delayed hangup ends over 700 ms after its own time is an estimate.
+- **Cost:** Some figures that are right have the mark too, such as the bill of an agent who was bridged to a caller who had hung up.
+- **Test:** The five tests of `BillingScenariosTest` whose names end in `UndeliveredHangup` or `UndeliveredAnswer`, and `LateSignalTest.estimatesRecordingThatEndsAfterDelayedHangup`

@@ -61,11 +61,25 @@ final class CallEditor {
 
     /** Returns whether a figure through {@code timeMicros} is an estimate, because a party may have answered or hung up before it. */
     boolean isEstimatedThrough(long timeMicros) {
+        return isUnconfirmedThrough(getPartiesLiveMicros(), timeMicros);
+    }
+
+    /** Returns whether a party that was last known to be live at {@code liveMicros} makes a figure through {@code timeMicros} an estimate. */
+    boolean isUnconfirmedThrough(long liveMicros, long timeMicros) {
+        return canWriteFormat3() && liveMicros < Math.min(timeMicros, getNowMicros()) - EndTime.MAX_UNCONFIRMED_MICROS;
+    }
+
+    /** Returns the time after which the figures of this action are estimates. */
+    long getPartiesLiveMicros() {
         if (partiesLiveMicros == 0) {
             partiesLiveMicros = transition.getPartiesLiveMicros(initialCall);
         }
-        return canWriteFormat3()
-                && partiesLiveMicros < Math.min(timeMicros, getNowMicros()) - EndTime.MAX_UNCONFIRMED_MICROS;
+        return partiesLiveMicros;
+    }
+
+    /** Makes the following figures of this action estimates if they extend beyond {@code liveMicros}. */
+    void limitPartiesLiveMicros(long liveMicros) {
+        partiesLiveMicros = Math.min(getPartiesLiveMicros(), liveMicros);
     }
 
     /** Returns whether the end of a recording or wait at {@code endMicros}, or now if that is 0, is an estimate. */

@@ -125,6 +125,10 @@ public final class CallReducer {
                 WireLeg leg = getLeg(call, event);
                 changes.recordDeparture(leg, event.getDepartureMicros());
                 ReleasedLegs.recordRelease(call, leg, event.getReleaseMicros(), changes);
+                if (event.estimatesStay()) {
+                    changes.setQueueStay(
+                            call.getQueueStay().toBuilder().setEstimated(true).build());
+                }
                 changes.removeLeg(leg);
                 if (!Calls.hasCreatedLeg(call, event.getLegId())) {
                     changes.addEndedInheritedLeg(leg);

@@ -37,7 +37,12 @@ interface EventPayload {
 
     /** The bill's leg omits its id, which the event has, and what only a live leg needs. */
     static EventPayload ofBill(
-            WireLeg leg, Hangups.Ending ending, boolean estimated, boolean recordsDeparture, boolean recordsRelease) {
+            WireLeg leg,
+            Hangups.Ending ending,
+            boolean estimated,
+            boolean recordsDeparture,
+            boolean recordsRelease,
+            boolean estimatesStay) {
         return output -> {
             int billStart = output.beginMessage(Event.BILL_FIELD_NUMBER);
             int legStart = output.beginMessage(Bill.LEG_FIELD_NUMBER);
@@ -55,6 +60,7 @@ interface EventPayload {
             output.writeBoolean(Bill.ESTIMATED_FIELD_NUMBER, estimated);
             output.writeBoolean(Bill.RECORDS_DEPARTURE_FIELD_NUMBER, recordsDeparture);
             output.writeBoolean(Bill.RECORDS_RELEASE_FIELD_NUMBER, recordsRelease);
+            output.writeBoolean(Bill.ESTIMATES_STAY_FIELD_NUMBER, estimatesStay);
             output.endContent(billStart);
         };
     }

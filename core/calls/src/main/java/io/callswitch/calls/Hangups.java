@@ -56,7 +56,8 @@ final class Hangups {
                         ending,
                         estimated,
                         Departures.isRecorded(editor, leg, ending.time(), reason),
-                        /* recordsRelease= */ released && editor.canWriteFormat3()))
+                        /* recordsRelease= */ released && editor.canWriteFormat3(),
+                        QueueStays.isEstimatedAfterHangup(editor, leg, ending.time())))
                 .setReason(reason);
     }
 
@@ -64,8 +65,12 @@ final class Hangups {
     static void completeHangup(CallEditor editor, List<WireLeg> departedLegs, Reason reason) {
         long departureMicros = editor.getReleaseCause().micros();
         editor.setReleaseCause(Departures.resolvePeerCause(editor, departedLegs));
+        long releaseMicros = editor.getReleaseCause().micros();
+        if (departureMicros < releaseMicros && departedLegs.stream().anyMatch(WireLeg::isParty)) {
+            // The join, split or departure at releaseMicros ran without this hangup, which might have prevented it.
+            editor.limitPartiesLiveMicros(departureMicros);
+        }
         for (WireLeg leg : Releases.selectLegs(editor.getCall(), departedLegs, editor.getReleaseCause())) {
-            long releaseMicros = editor.getReleaseCause().micros();
             if (departureMicros < releaseMicros && editor.hasPendingHangup(leg, releaseMicros)) {
                 // That hangup ends the leg. If it follows departureMicros, it waits for this action.
                 editor.requireSignals(leg, departureMicros);

@@ -12,12 +12,13 @@ final class LateSignals {
     private LateSignals() {}
 
     /** Returns whether {@code signal}, which occurred at {@code timeMicros}, precedes the last change of the state of {@code leg}. */
-    static boolean isOvertaken(WireLeg leg, Signal signal, long timeMicros, long nowMicros) {
+    static boolean isOvertaken(WireLeg leg, Signal signal, long timeMicros, CallContext context) {
+        long nowMicros = context.getNowMicros();
         // A shorter delay is a race with the command, or the error of a clock.
         if (!leg.isAnswered() || timeMicros >= nowMicros - SignalTime.MAX_CLOCK_SKEW_MICROS) {
             return false;
         }
-        long changeMicros = getLastChangeMicros(leg, signal);
+        long changeMicros = getLastChangeMicros(leg, signal, context);
         return timeMicros < changeMicros && changeMicros <= nowMicros;
     }
 
@@ -28,15 +29,24 @@ final class LateSignals {
     static boolean mayBePrompt(WireLeg leg, Signal signal, long timeMicros, CallContext context) {
         Signal.Type applicableType = leg.getState() == Leg.State.HELD ? Signal.Type.UNHOLD : Signal.Type.HOLD;
         return signal.getType() == applicableType
-                && !context.mayHaveOvertaken(leg, timeMicros, getLastChangeMicros(leg, signal));
+                && !context.mayHaveOvertaken(leg, timeMicros, getLastChangeMicros(leg, signal, context));
     }
 
-    private static long getLastChangeMicros(WireLeg leg, Signal signal) {
+    private static long getLastChangeMicros(WireLeg leg, Signal signal, CallContext context) {
         return switch (signal.getType()) {
             case ANSWER -> leg.getAnsweredAtMicros();
-            case HOLD, UNHOLD -> Math.max(leg.getAnsweredAtMicros(), Holds.getLastChangeMicros(leg));
+            case HOLD, UNHOLD ->
+                Math.max(getEarliestHoldMicros(leg, context.canWriteFormat3()), Holds.getLastChangeMicros(leg));
             default -> 0;
         };
+    }
+
+    /**
+     * Returns the time from which the phone of {@code leg} may have been answered. The state lacks an answer signal that raced with
+     * an {@code answer} command, and before format 3 every one that the command overtook.
+     */
+    private static long getEarliestHoldMicros(WireLeg leg, boolean canWriteFormat3) {
+        return canWriteFormat3 ? leg.getAnsweredAtMicros() - SignalTime.MAX_CLOCK_SKEW_MICROS : 0;
     }
 
     /** Consumes the number of a signal for which {@link #isOvertaken} holds. */
@@ -46,7 +56,7 @@ final class LateSignals {
         editor.skipSignal(leg, signal.getSignalSequence(), changes -> {
             if (answer && canWriteFormat3) {
                 changes.setSignaledAnswerMicros(timeMicros);
-            } else if (answer || timeMicros < leg.getAnsweredAtMicros()) {
+            } else if (answer || timeMicros < getEarliestHoldMicros(leg, canWriteFormat3)) {
                 return;
             } else if (!Holds.precedesRetainedHolds(leg, timeMicros)) {
                 Holds.insertChange(leg, signal.getType() == Signal.Type.HOLD, timeMicros, changes);

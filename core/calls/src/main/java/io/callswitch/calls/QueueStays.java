@@ -45,6 +45,27 @@ final class QueueStays {
         }
     }
 
+    /** Returns whether the call's stay becomes an estimate: {@code end} is one, or {@code leg} had hung up before it was joined. */
+    static boolean isEstimatedAfterHangup(CallEditor editor, WireLeg leg, EndTime end) {
+        boolean precedesJoin =
+                leg.isAnswered() && end.micros() < editor.getCall().getConnectedThroughMicros();
+        return (end.estimated() || precedesJoin) && dependsOnLaterSignals(editor, leg, end.micros());
+    }
+
+    /**
+     * Returns whether an answer or hangup of {@code leg} after {@code liveMicros} changes the wait of another leg. If {@code leg} leaves
+     * the call, the stay must store that, because the action that closes it sees only the remaining parties.
+     */
+    static boolean dependsOnLaterSignals(CallEditor editor, WireLeg leg, long liveMicros) {
+        WireCall call = editor.getCall();
+        if (!call.hasQueueStay() || !leg.isParty() || leg.hasId(getLegId(call))) {
+            return false;
+        }
+        return isWaiting(call)
+                ? !leg.isAnswered() && editor.isUnconfirmedThrough(liveMicros, editor.getNowMicros())
+                : editor.isUnconfirmedThrough(liveMicros, getAnsweredAtMicros(call.getQueueStay()));
+    }
+
     /** Closes the stay of a leg that hung up while it waited, in a call that continues. */
     static void closeIfAbandoned(CallEditor editor) {
         WireCall call = editor.getCall();

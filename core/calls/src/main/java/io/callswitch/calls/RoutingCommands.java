@@ -73,7 +73,7 @@ final class RoutingCommands {
         return createEvent(EventType.CALL_DEQUEUED)
                 .setPayload(EventPayload.ofQueueStay(stay.toBuilder()
                         .setAnsweredAtMicros(answeredAtMicros)
-                        .setEstimated(estimated)
+                        .setEstimated(estimated || stay.getEstimated())
                         .clearSignaledAnswerMicros()
                         .build()))
                 .setQueue(stay.getQueue())

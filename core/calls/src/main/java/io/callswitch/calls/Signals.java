@@ -49,7 +49,7 @@ final class Signals {
                 return new SignalResult.Applied(transition.build());
             }
         }
-        boolean precedesCommand = LateSignals.isOvertaken(leg, signal, timeMicros, context.getNowMicros());
+        boolean precedesCommand = LateSignals.isOvertaken(leg, signal, timeMicros, context);
         if (precedesCommand && !LateSignals.mayBePrompt(leg, signal, timeMicros, context)) {
             LateSignals.applySignal(editor, leg, signal, timeMicros);
             return new SignalResult.Skipped(transition.build());

@@ -65,10 +65,9 @@ final class Splits {
                 remainder != null && !source.getConferenceId().isEmpty() ? remainder : moved;
         inheritCallActivities(source, primary);
         if (remainder != null && QueueStays.isWaiting(sourceEditor.getCall())) {
-            (leg.hasId(QueueStays.getLegId(sourceEditor.getCall())) ? moved : remainder)
-                    .setQueueStay(source.getQueueStay());
+            inheritQueueStay(leg.hasId(QueueStays.getLegId(sourceEditor.getCall())) ? moved : remainder);
         } else if (source.hasQueueStay()) {
-            primary.setQueueStay(source.getQueueStay());
+            inheritQueueStay(primary);
         }
     }
 
@@ -150,6 +149,17 @@ final class Splits {
         }
     }
 
+    private void inheritQueueStay(CallState.Builder target) {
+        target.setQueueStay(source.getQueueStay());
+        List<String> legIds = target.getLegsList().stream().map(Leg::getLegId).toList();
+        for (WireLeg leg : sourceEditor.getCall().getLegs()) {
+            if (!legIds.contains(leg.getLegId())
+                    && QueueStays.dependsOnLaterSignals(sourceEditor, leg, transition.getLastLiveMicros(leg))) {
+                target.getQueueStayBuilder().setEstimated(true);
+            }
+        }
+    }
+
     private void emitEvents(String newLegId) {
         List<WireCall> targets = (remainder == null ? Stream.of(moved) : Stream.of(moved, remainder))
                 .map(target -> WireCall.encodeState(target.build()))
@@ -173,6 +183,7 @@ final class Splits {
 
     private void startMovedCall(CallEditor editor, String newLegId) {
         editor.emitEvent(createFirstEvent().setLegId(newLegId));
+        editor.limitPartiesLiveMicros(sourceEditor.getPartiesLiveMicros());
         continueRecording(editor);
         if (!command.getQueue().isEmpty()) {
             editor.emitEvent(RoutingCommands.prepareEnqueue(editor, command.getQueue(), command.getLegId()));
@@ -181,6 +192,7 @@ final class Splits {
 
     private void startRemainingCall(CallEditor editor) {
         editor.emitEvent(createFirstEvent());
+        editor.limitPartiesLiveMicros(sourceEditor.getPartiesLiveMicros());
         // A leg that only leaves a conference may return, so that releases nobody.
         if (reason == Reason.BLIND_TRANSFER
                 && !Releases.canContinueAfterTransfer(editor.getCall(), movesParty, movesTarget)) {

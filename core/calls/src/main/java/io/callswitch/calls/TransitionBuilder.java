@@ -50,11 +50,14 @@ final class TransitionBuilder {
         long liveMicros = Long.MAX_VALUE;
         for (WireLeg leg : call.getLegs()) {
             if (leg.isParty() && !leg.hasId(signalingLegId)) {
-                liveMicros =
-                        Math.min(liveMicros, EndTime.estimateEnd(leg, context).micros());
+                liveMicros = Math.min(liveMicros, getLastLiveMicros(leg));
             }
         }
         return liveMicros;
+    }
+
+    long getLastLiveMicros(WireLeg leg) {
+        return EndTime.estimateEnd(leg, context).micros();
     }
 
     CommandResult.Builder getResult() {

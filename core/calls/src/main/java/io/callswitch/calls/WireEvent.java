@@ -132,6 +132,11 @@ public final class WireEvent extends WireMessage {
                 : bill.getLong(Bill.ENDED_AT_MICROS_FIELD_NUMBER);
     }
 
+    boolean estimatesStay() {
+        return getMessage(Event.BILL_FIELD_NUMBER, Bill.ESTIMATES_STAY_FIELD_NUMBER)
+                .hasField(Bill.ESTIMATES_STAY_FIELD_NUMBER);
+    }
+
     long getHangupCause() {
         return getMessage(Event.BILL_FIELD_NUMBER, Bill.CAUSE_FIELD_NUMBER).getLong(Bill.CAUSE_FIELD_NUMBER);
     }

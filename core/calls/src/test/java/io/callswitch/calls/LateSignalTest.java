@@ -57,6 +57,39 @@ class LateSignalTest extends CallFixture {
                 .containsExactly("8000");
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void estimatesRecordingThatEndsAfterDelayedHangup(boolean joined) {
+        String caller = createCaller();
+        sendCommand(caller, "'start_recording'");
+        String agent = answerLeg(joined ? createAgent("a") : dialAgent(caller, "a"));
+        node.advanceTime(20_000);
+        if (joined) {
+            joinCalls(caller, "'bridge'", agent);
+        } else {
+            sendSignal(agent, "'hangup'");
+        }
+        sendSignalAt(caller, "'hangup'", -12_000);
+
+        assertThat(node.findValues("recording.stopped", "/data/estimated")).containsExactly("true");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {100, 3_000})
+    void appliesDelayedHoldThatPrecedesAnswerCommand(int answerDelayMillis) {
+        String agent = createAgent("a");
+        node.advanceTime(5_000);
+        sendLegCommand(agent, "'answer'");
+        node.advanceTime(answerDelayMillis);
+        sendSignalAt(agent, "'answer'", -answerDelayMillis - 500);
+        node.advanceTime(2_000);
+        sendSignalAt(agent, "'hold'", -answerDelayMillis - 2_200);
+
+        assertThat(isHeld(agent)).isTrue();
+        sendSignal(agent, "'hangup'");
+        assertThat(getMillis(agent, "hold_ms") - answerDelayMillis).isBetween(2_000L, 2_200L);
+    }
+
     @Test
     void estimatesBillOfCustomerWhoMayHaveWaitedForTarget() {
         String agent = answerLeg(createAgent("a"));
