@@ -113,8 +113,7 @@ public final class TrunkClient {
                     + contentBytes + " bytes, and the limit is " + Trunks.MAX_SIGNAL_CONTENT_BYTES);
         }
         long nowMicros = scheduler.getMonotonicMicros();
-        Signal signal =
-                leg.addSignal(builder, scheduler.getWallMicros(), clusterTime.toClusterMicros(nowMicros), nowMicros);
+        Signal signal = leg.addSignal(builder, scheduler.getWallMicros(), clusterTime, nowMicros);
         if (unconfirmedLegs.add(leg)) {
             leg.lastSendMicros = scheduler.getMonotonicMicros();
             leg.resendCount = 0;
@@ -167,7 +166,11 @@ public final class TrunkClient {
     private void reportProgress(String nodeId, ProgressRequest request) {
         // Only the periodic requests have a bounded rate.
         if (request.getLegIdsCount() == 0 && request.getUnmaskedSequenceByLegCount() == 0) {
-            clusterTime.recordSample(request.getNodeId(), request.getTimeMicros(), scheduler.getMonotonicMicros());
+            clusterTime.recordBoundedSample(
+                    request.getNodeId(),
+                    request.getTimeMicros(),
+                    scheduler.getMonotonicMicros(),
+                    instance.getMaxClusterOffsetMicros(request));
         }
         long clusterOffsetMicros = request.getTimeMicros() - scheduler.getMonotonicMicros();
         request.getUnmaskedSequenceByLegMap().forEach((legId, signalSequence) -> {
@@ -232,7 +235,7 @@ public final class TrunkClient {
         }
         // If the leg has moved meanwhile, the resend names its new call.
         if (ack.getLegUnknown() && ack.getCallId().equals(leg.getCallId())) {
-            leg.unconfirmedSignals.clear();
+            leg.unconfirmedSignals.removeIf(signal -> isRejected(signal, ack));
             releaseUnknownLeg(leg);
         }
         leg.confirmedSignalSequence = Math.max(leg.confirmedSignalSequence, ack.getSignalSequence());
@@ -247,6 +250,12 @@ public final class TrunkClient {
             }
             finishLegIfDone(leg);
         }
+    }
+
+    /** A signal before the rejected one, or after a probe, may be saved, and is resent until it has an acknowledgment of its own. */
+    private static boolean isRejected(Signal signal, SignalAck rejection) {
+        long sequence = rejection.getRejectedSequence();
+        return !rejection.hasRejectedSequence() || (sequence != 0 && signal.getSignalSequence() >= sequence);
     }
 
     private void releaseUnknownLeg(TrunkLeg leg) {
@@ -266,7 +275,7 @@ public final class TrunkClient {
 
     private long updateClock(TrunkLeg leg) {
         long nowMicros = scheduler.getMonotonicMicros();
-        return leg.updateClock(scheduler.getWallMicros(), clusterTime.toClusterMicros(nowMicros), nowMicros);
+        return leg.updateClock(scheduler.getWallMicros(), clusterTime, nowMicros);
     }
 
     private void scheduleProbe(TrunkLeg leg) {

@@ -51,6 +51,12 @@ final class TrunkInstance {
                 && (context.getInstanceId() != instanceId || createdAtMicros <= context.getPreviousContactEndMicros());
     }
 
+    /** Returns the upper bound of the cluster's time minus the monotonic time that {@code request} gives, or {@link Long#MAX_VALUE}. */
+    long getMaxClusterOffsetMicros(ProgressRequest request) {
+        boolean known = request.getMaxStartMicros() != 0 && request.getInstanceId() == instanceId;
+        return known ? request.getMaxStartMicros() - startMicros : Long.MAX_VALUE;
+    }
+
     ProgressReport createReport(ProgressRequest request, List<TrunkLeg> requestedLegs) {
         long uptimeMicros = getUptimeMicros();
         if (uptimeMicros >= nextScanUptimeMicros) {

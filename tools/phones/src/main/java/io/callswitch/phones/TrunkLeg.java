@@ -91,14 +91,16 @@ public final class TrunkLeg {
     }
 
     /**
-     * Returns the leg's time at {@code monotonicMicros}. It follows {@code wallMicros} back only as far as {@code clusterMicros},
-     * which is 0 if unknown, and not while the age of an unconfirmed signal depends on it.
+     * Returns the leg's time at {@code monotonicMicros}. It follows {@code wallMicros} unless that is known to be ahead. It moves
+     * back only as far as the cluster's time, and not while the age of an unconfirmed signal depends on it.
      */
-    long updateClock(long wallMicros, long clusterMicros, long monotonicMicros) {
+    long updateClock(long wallMicros, ClusterTimeEstimator clusterTime, long monotonicMicros) {
+        long clusterMicros = clusterTime.toClusterMicros(monotonicMicros);
         if (clusterMicros != 0 && unconfirmedSignals.isEmpty()) {
             clockOffsetMicros = Math.min(clockOffsetMicros, clusterMicros - monotonicMicros);
         }
-        clockOffsetMicros = Math.max(clockOffsetMicros, Math.max(minClockOffsetMicros, wallMicros - monotonicMicros));
+        long wallOffsetMicros = clusterTime.correctFastClock(wallMicros, monotonicMicros) - monotonicMicros;
+        clockOffsetMicros = Math.max(clockOffsetMicros, Math.max(minClockOffsetMicros, wallOffsetMicros));
         return getTimeMicros(monotonicMicros);
     }
 
@@ -199,14 +201,16 @@ public final class TrunkLeg {
         return signal;
     }
 
-    /** A time in {@code builder} is on the wall clock. {@code clusterMicros} is the cluster's time at {@code wallMicros}, or 0 if unknown. */
-    Signal addSignal(Signal.Builder builder, long wallMicros, long clusterMicros, long monotonicMicros) {
-        long legMicros = updateClock(wallMicros, clusterMicros, monotonicMicros);
+    /** A time in {@code builder} is on the wall clock. It is moved back by that clock's lead over the leg's. */
+    Signal addSignal(Signal.Builder builder, long wallMicros, ClusterTimeEstimator clusterTime, long monotonicMicros) {
+        long clusterMicros = clusterTime.toClusterMicros(monotonicMicros);
+        long legMicros = updateClock(wallMicros, clusterTime, monotonicMicros);
         long ageMicros = 0;
         if (builder.getOccurredAtMicros() == 0) {
             builder.setOccurredAtMicros(legMicros);
         } else {
             ageMicros = Math.max(0, wallMicros - builder.getOccurredAtMicros());
+            builder.setOccurredAtMicros(builder.getOccurredAtMicros() - Math.max(0, wallMicros - legMicros));
         }
         if (clusterMicros != 0) {
             builder.setClusterTimeMicros(clusterMicros - ageMicros);

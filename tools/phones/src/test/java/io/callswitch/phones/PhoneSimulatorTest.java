@@ -59,6 +59,28 @@ class PhoneSimulatorTest {
                 .isTrue();
     }
 
+    @ParameterizedTest
+    @CsvSource({"0,2", "1,0", "2,1", ",0"})
+    void resendsOnlySignalsBeforeRejectedOne(Long rejectedSequence, int expectedCount) {
+        sendDirective(createDirective(1, Directive.State.RING));
+        TrunkLeg leg = trunk.getLeg(LEG_ID);
+        var rejection =
+                SignalAck.newBuilder().setLegId(LEG_ID).setCallId("c0-1").setLegUnknown(true);
+        if (rejectedSequence != null) {
+            rejection.setRejectedSequence(rejectedSequence);
+        }
+        sendMessage(TrunkMessage.newBuilder().addSignalAcks(rejection));
+        signals.clear();
+        simulation.runFor(1_000_000);
+
+        assertThat(leg.isReleased()).isTrue();
+        assertThat(signals.stream().map(Signal::getSignalSequence).distinct())
+                .hasSize(expectedCount)
+                .allMatch(sequence -> sequence <= expectedCount);
+        confirmSignals(expectedCount);
+        assertThat(trunk.getLegs()).isEmpty();
+    }
+
     @Test
     void resendsSignalsUntilConfirmed() {
         sendDirective(createDirective(1, Directive.State.RING));

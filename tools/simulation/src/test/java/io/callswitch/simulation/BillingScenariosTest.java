@@ -95,8 +95,31 @@ class BillingScenariosTest {
         assertBill(caller, Reason.HANGUP, 10, false);
     }
 
+    @ParameterizedTest
+    @CsvSource({"true, false", "false, false", "false, true"})
+    void billsHangupOfFastTrunkClockThatIsCorrectedDuringCut(boolean correctedBeforeHangup, boolean datedByAdapter) {
+        var machine = scenario.simulation.getMachine(TRUNK_ID);
+        machine.jumpWallClock(8 * SECOND_MICROS);
+        CommandResult caller = createQueuedCaller();
+        runSeconds(9);
+        scenario.simulation.getNetwork().isolate(TRUNK_ID);
+        typeDigit(caller, "1");
+        machine.jumpWallClock(correctedBeforeHangup ? -8 * SECOND_MICROS : 0);
+        runSeconds(1);
+        sendSignal(
+                caller,
+                Signal.newBuilder()
+                        .setType(Signal.Type.HANGUP)
+                        .setOccurredAtMicros(datedByAdapter ? machine.getWallMicros() : 0));
+        machine.jumpWallClock(correctedBeforeHangup ? 0 : -8 * SECOND_MICROS);
+        runSeconds(10);
+        scenario.simulation.getNetwork().heal();
+        runSeconds(3);
+
+        assertBill(caller, Reason.HANGUP, 10, false);
+    }
+
     @Test
-    @ExpectedFailure(bug = "clocks-1", message = "estimated of the first LEG_HANGUP")
     void estimatesBillOfAgentAtTransferAfterUndeliveredHangup() {
         transferAfterUndeliveredHangup();
 
@@ -104,7 +127,6 @@ class BillingScenariosTest {
     }
 
     @Test
-    @ExpectedFailure(bug = "clocks-1", message = "estimated of the first RECORDING_STOPPED")
     void estimatesRecordingAtTransferAfterUndeliveredHangup() {
         transferAfterUndeliveredHangup();
 
@@ -112,7 +134,6 @@ class BillingScenariosTest {
     }
 
     @Test
-    @ExpectedFailure(bug = "clocks-1", message = "estimated of the first CALL_DEQUEUED")
     void estimatesStayAtTransferAfterUndeliveredAnswer() {
         CommandResult caller = scenario.createCall("");
         dialAgentWithUndeliveredAnswer(caller);
@@ -123,12 +144,23 @@ class BillingScenariosTest {
     }
 
     @Test
-    @ExpectedFailure(bug = "clocks-1", message = "estimated of the first CALL_DEQUEUED")
     void estimatesStayAfterCanceledOfferWithUndeliveredAnswer() {
         CommandResult caller = scenario.createCall("");
         CommandResult agent = dialAgentWithUndeliveredAnswer(caller);
         scenario.sendLegCommand(caller.getCallId(), "hangup", agent.getLegId());
         scenario.sendCommand(caller.getCallId(), "{'type':'hangup'}");
+        runSeconds(1);
+
+        assertFirstEventEstimated(EventType.CALL_DEQUEUED);
+    }
+
+    @Test
+    void estimatesStayThatOutlastsTransferAfterUndeliveredAnswer() {
+        CommandResult caller = scenario.createCall("");
+        dialAgentWithUndeliveredAnswer(caller);
+        CommandResult transfer = scenario.sendCommand(
+                caller.getCallId(), "{'type':'blind_transfer','to':'1','leg_id':'" + caller.getLegId() + "'}");
+        scenario.sendCommand(transfer.getSuccessors(0), "{'type':'hangup'}");
         runSeconds(1);
 
         assertFirstEventEstimated(EventType.CALL_DEQUEUED);
@@ -158,6 +190,7 @@ class BillingScenariosTest {
         assertBill(call, reason, 2, estimated);
         assertThat(scenario.getEvents(EventType.DTMF_RECEIVED)).isEmpty();
         assertThat(acks).isNotEmpty().allMatch(ack -> ack.getLegUnknown() && ack.getSignalSequence() == 0);
+        assertThat(acks).extracting(SignalAck::getRejectedSequence).contains(3L);
         assertThat(scenario.phones.getTrunk().getLegs()).isEmpty();
     }
 

@@ -254,7 +254,10 @@ public final class TrunkEndpoint {
         progressRequestAgeMicros = (progressRequestAgeMicros + settings.tickMicros()) % PROGRESS_INTERVAL_MICROS;
         for (Trunk trunk : List.copyOf(trunks.values())) {
             if (progressRequestAgeMicros < settings.tickMicros()) {
-                requestProgress(trunk.name, ProgressRequest.newBuilder());
+                requestProgress(
+                        trunk.name,
+                        trunk.createPeriodicRequest(
+                                replication.getClusterTimeMicros(), scheduler.getMonotonicMicros()));
             }
             if (cluster.isOnline()) {
                 trunk.inactiveMicros += settings.tickMicros();

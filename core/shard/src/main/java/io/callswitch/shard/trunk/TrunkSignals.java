@@ -140,8 +140,7 @@ final class TrunkSignals {
         private void handleFailure(Problem failure) {
             switch (failure.code().getOutcome()) {
                 case REJECTED, EXPIRED ->
-                    prepareAck(peerId, createAck().setLegUnknown(true).setCallId(request.getTargetId()), 0)
-                            .run();
+                    prepareAck(peerId, createRejection(), 0).run();
                 // The trunk resends what is unconfirmed.
                 case REFUSED, UNKNOWN -> {}
             }
@@ -149,6 +148,13 @@ final class TrunkSignals {
 
         private SignalAck.Builder createConfirmation() {
             return createAck().setSignalSequence(request.getSignal().getSignalSequence());
+        }
+
+        private SignalAck.Builder createRejection() {
+            return createAck()
+                    .setLegUnknown(true)
+                    .setCallId(request.getTargetId())
+                    .setRejectedSequence(request.getSignal().getSignalSequence());
         }
 
         private SignalAck.Builder createAck() {
