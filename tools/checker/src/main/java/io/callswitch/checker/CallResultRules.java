@@ -92,6 +92,7 @@ final class CallResultRules {
                 && !supervising
                 && !call.releaseCauses.precedesConnection(event)
                 && call.legIds.size() == 1
+                && (call.stayAnswered || !call.legIds.iterator().next().equals(call.waitingLegId))
                 && getParty(call.legIds.iterator().next()).releasedIfAlone) {
             call.requiredEndTime = event.time();
         }

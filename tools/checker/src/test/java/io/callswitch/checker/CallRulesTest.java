@@ -71,6 +71,20 @@ class CallRulesTest extends CheckerFixture {
         assertViolatedRules(Rule.LEG_NOT_RELEASED);
     }
 
+    @ParameterizedTest
+    @CsvSource({"true", "false"})
+    void acceptsDialedLegAloneOnlyWhileItWaitsInQueue(boolean waiting) {
+        String answer = " leg.answered {'leg_id':'f','data':{}}";
+        String enqueue = " call.enqueued {'data':{'stay_id':'s','leg_id':'g'}}";
+        history.addEvent("F 2 leg.created {'leg_id':'g','data':{}}");
+        history.addEvent("F 3" + (waiting ? answer : enqueue));
+        history.addEvent("F 4" + (waiting ? enqueue : answer));
+        history.addEvent(
+                "F 5 leg.hangup {'leg_id':'f','data':{'reason':'hangup','answered_at':'START','ended_at':'START'}}");
+        history.addEvent("F 6 leg.ringing {'leg_id':'g','time':'END','data':{}}");
+        assertViolatedRules(waiting ? new Rule[0] : new Rule[] {Rule.LEG_NOT_RELEASED});
+    }
+
     @Test
     void detectsAbandonmentOfAnsweredStay() {
         history.addEvent("F 2 call.enqueued {'data':{'stay_id':'s','leg_id':'f'}}");
