@@ -7,8 +7,14 @@
 **Cause:** No copy has the events between the end of its segments and its log's snapshot. Retained offsets are one range, so the floor rises
 past the gap.
 
-**Open:** Rewinding the feed to the segments' end needs its state at that offset, which the snapshot has replaced. Keeping the earlier
-events needs holes in the feed, for every reader; no such change was attempted. The loss is reported by 410, and the segments stay in
-`events/quarantine/`.
+**Fix:** Each closed replica reports where its segments end. If all end before the seed's snapshot, `SegmentGaps` rewrites that snapshot before the
+generation starts, so that the log's events get the stored offsets that follow the segments. No segment is rewritten, and no reader sees a hole in the offsets.
+Offsets after the gap are translated. Earlier ones get 410, since continuing would skip the lost events silently. A call with events in the gap
+leaves the live calls at its next event. One with no later event is withdrawn, because its hangup may be in the gap.
 
-**Expected failure:** `RestoreTest.keepsTheEventsOfCopiesWhoseSegmentsAreOlderThanTheirLogs`.
+Renumbering the earlier events was rejected, since calls would stay down while every segment is rewritten. Placeholder events would reach every reader.
+
+**Cost:** The first plan reads one segment on each copy. The earlier events still expire if a gateway or sequencer is down or has its replica open, if
+the cluster has format 2, or if the copied log holds the entries of another recovery.
+
+**Test:** `RestoreTest.keepsTheEventsOfCopiesWhoseSegmentsAreOlderThanTheirLogs` and `expiresOnlyTheCursorsBeforeAGapInTheSegmentsOfAllCopies`.

@@ -8,6 +8,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.callswitch.controller.proto.ControllerMessage;
 import io.callswitch.controller.recovery.ClusterRecovery;
 import io.callswitch.controller.recovery.RecoveryPlan;
+import io.callswitch.delivery.StreamRequest;
+import io.callswitch.feed.Partitioning;
+import io.callswitch.feed.Subscription;
+import io.callswitch.feed.SubscriptionKey;
+import io.callswitch.feed.proto.Filter;
 import io.callswitch.protocol.ErrorCode;
 import io.callswitch.protocol.Result;
 import io.callswitch.protocol.Trunks;
@@ -20,12 +25,12 @@ import io.callswitch.replication.ReplicatedLog;
 import io.callswitch.replication.ReplicationSettings;
 import io.callswitch.replication.proto.RecoveryCause;
 import io.callswitch.storage.StorageSettings;
-import io.callswitch.testing.ExpectedFailure;
 import io.callswitch.testkit.MessageInterceptor;
 import io.callswitch.testkit.SimulatedDisk;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -323,7 +328,6 @@ class RestoreTest {
     }
 
     @Test
-    @ExpectedFailure(bug = "recovery-7", message = "events of the copies")
     void keepsTheEventsOfCopiesWhoseSegmentsAreOlderThanTheirLogs() {
         createAndEndCalls(20);
         List<String> oldestCallIds = cluster.readFeed("gateway-1").stream()
@@ -331,17 +335,9 @@ class RestoreTest {
                 .map(Event::getCallId)
                 .toList();
         createAndEndCalls(200);
-        cluster.gatewayIds.forEach(
-                nodeId -> cluster.getNode(nodeId).getReplication().getLogs().forEach(ReplicatedLog::requestSnapshot));
-        cluster.simulation.runFor(60 * SECOND);
+        compactGatewayLogs();
         stopNodes(nodeIds);
-        for (String nodeId : cluster.gatewayIds) {
-            SimulatedDisk disk = getDisk(nodeId);
-            disk.listFiles().stream()
-                    .filter(path -> path.endsWith(".segment"))
-                    .skip(1)
-                    .forEach(disk::delete);
-        }
+        cluster.gatewayIds.forEach(nodeId -> keepOldestSegments(nodeId, 1));
 
         startFromCopies(copyDisks(nodeIds));
         cluster.recoverGroups();
@@ -350,6 +346,62 @@ class RestoreTest {
                 .as("events of the copies")
                 .extracting(Event::getCallId)
                 .containsAll(oldestCallIds);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void expiresOnlyTheCursorsBeforeAGapInTheSegmentsOfAllCopies(boolean switchesCopied) {
+        String changedCallId = traffic.createCall().getCallId();
+        String endedCallId = traffic.createCall().getCallId();
+        Subscription early = createSubscription("early");
+        createAndEndCalls(20);
+        List<Event> oldestEvents = cluster.readFeed("gateway-1").subList(0, 20);
+        createAndEndCalls(100);
+        getValue(cluster.sendCommand(
+                changedCallId,
+                traffic.createCommand(Command.Type.START_RECORDING).build()));
+        getValue(hangUpCall(endedCallId));
+        createAndEndCalls(1);
+        compactGatewayLogs();
+        Subscription late = createSubscription("late");
+        getValue(cluster.sendCommand(
+                changedCallId,
+                traffic.createCommand(Command.Type.PAUSE_RECORDING).build()));
+        String liveCallId = traffic.createCall().getCallId();
+        createAndEndCalls(1);
+        List<Event> newestEvents = List.copyOf(TestStream.openAfter(cluster, late.ackedOffset()).events);
+        List<String> copiedNodeIds = switchesCopied ? nodeIds : cluster.gatewayIds;
+        stopNodes(copiedNodeIds);
+        SimulatedDisk.Backup originalDisk = getDisk("gateway-4").createBackup();
+        cluster.gatewayIds.forEach(nodeId -> keepOldestSegments(nodeId, nodeId.equals("gateway-4") ? 2 : 1));
+
+        startFromCopies(copyDisks(copiedNodeIds));
+        cluster.recoverGroups();
+        restartNodes();
+        cluster.restoreDisk("gateway-4", originalDisk);
+        cluster.waitUntilServing();
+
+        List<Event> events = cluster.readFeed("gateway-1");
+        assertThat(events)
+                .containsSequence(oldestEvents)
+                .containsSequence(newestEvents)
+                .doesNotHaveDuplicates();
+        assertThat(events)
+                .filteredOn(event -> event.hasBill() && event.getReason() == Event.Reason.DATA_LOSS)
+                .extracting(Event::getCallId)
+                .isEqualTo(switchesCopied ? List.of(liveCallId) : List.of());
+        for (String nodeId : cluster.gatewayIds) {
+            assertThat(cluster.readFeed(nodeId)).as(nodeId).isEqualTo(events);
+            assertThat(cluster.readLiveCalls(nodeId))
+                    .noneMatch(call -> call.getCallId().equals(endedCallId));
+        }
+        for (long offset : List.of(0L, early.ackedOffset(), late.ackedOffset() - 1)) {
+            assertThat(TestStream.openAfter(cluster, offset).errors).containsExactly(ErrorCode.CURSOR_EXPIRED);
+        }
+        assertThat(openSubscription(early).errors).containsExactly(ErrorCode.CURSOR_EXPIRED);
+        assertThat(openSubscription(late).events)
+                .startsWith(newestEvents.toArray(Event[]::new))
+                .isEqualTo(TestStream.openAfter(cluster, late.ackedOffset()).events);
     }
 
     @Test
@@ -386,6 +438,32 @@ class RestoreTest {
         assertThat(result).as("result of the move").isInstanceOf(Result.Failure.class);
         assertThat(result.toString()).contains("has seen a later state of switch-1");
         assertThat(small.readPlan().outdatedNodeIds()).containsExactly("switch-1");
+    }
+
+    private void compactGatewayLogs() {
+        cluster.gatewayIds.forEach(
+                nodeId -> cluster.getNode(nodeId).getReplication().getLogs().forEach(ReplicatedLog::requestSnapshot));
+        cluster.simulation.runFor(60 * SECOND);
+    }
+
+    private void keepOldestSegments(String nodeId, int segmentCount) {
+        SimulatedDisk disk = getDisk(nodeId);
+        disk.listFiles().stream()
+                .filter(path -> path.endsWith(".segment"))
+                .skip(segmentCount)
+                .forEach(disk::delete);
+    }
+
+    private Subscription createSubscription(String name) {
+        var key = new SubscriptionKey("finance", name);
+        return cluster.waitForValue(callback -> cluster.getFeed("gateway-1")
+                .getSubscriptions()
+                .put(key, Filter.getDefaultInstance(), Partitioning.NONE, false, 2, callback));
+    }
+
+    private TestStream openSubscription(Subscription subscription) {
+        return TestStream.openStream(
+                cluster, new StreamRequest.Durable(subscription.key(), "", 0), OptionalLong.empty());
     }
 
     private RecoveryPlan recoverGroups(boolean forced) {

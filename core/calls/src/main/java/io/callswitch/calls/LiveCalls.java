@@ -36,6 +36,10 @@ public final class LiveCalls {
         }
     }
 
+    public void removeCall(String callId) {
+        calls.remove(callId);
+    }
+
     public @Nullable LiveCall findCall(String callId) {
         return calls.get(callId);
     }

@@ -122,6 +122,11 @@ public final class NodeRecovery implements GroupRecovery {
     }
 
     @Override
+    public void setSnapshotConverter(SnapshotConverter converter) {
+        state.setSnapshotConverter(converter);
+    }
+
+    @Override
     public RecoveryCause getCause(int groupId) {
         return state.getSeed(groupId).getCause();
     }
