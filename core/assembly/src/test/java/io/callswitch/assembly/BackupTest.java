@@ -276,6 +276,17 @@ class BackupTest {
     }
 
     @Test
+    void repairsADamagedFileOfAnEarlierRun() {
+        for (int runCount = 0; runCount < 3; runCount++) {
+            traffic.runActions(50);
+            runBackup();
+        }
+        backupDisk.flipBit(listEventFiles().getFirst(), 200, 0);
+
+        assertThat(runBackup().endOffset()).isEqualTo(readWholeBackup());
+    }
+
+    @Test
     void refusesTheStateUntilARecoveryHasFinished() {
         runBackup();
         cluster.simulation

@@ -112,6 +112,21 @@ record BackupDirectory(Disk disk) {
         disk.syncDirectory("");
     }
 
+    long readFileSize(EventFile eventFile) {
+        try (DiskFile file = disk.openFile(eventFile.getName())) {
+            return file.getSize();
+        }
+    }
+
+    /** Returns whether every record of {@code file} passes its checksum, and the last one has its last offset. */
+    boolean isIntact(EventFile file) {
+        try {
+            return toBatch(readLastRecord(file.getName(), EventChunk.parser())).getLastOffset() == file.lastOffset();
+        } catch (BackupException _) {
+            return false;
+        }
+    }
+
     <M> M readLastRecord(String name, Parser<M> parser) {
         List<M> messages = new ArrayList<>();
         readRecords(name, parser, message -> {

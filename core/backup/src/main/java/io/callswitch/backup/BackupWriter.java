@@ -22,6 +22,9 @@ public final class BackupWriter {
     /** An interrupted backup copies at most this much again. */
     private static final long FILE_BYTES = 64 << 20;
 
+    /** Bounds the time that a run spends on the files of earlier runs. */
+    private static final long MAX_VERIFIED_BYTES = 4 * FILE_BYTES;
+
     private static final int MAX_STATE_ATTEMPTS = 5;
     private static final long MAX_OFFSET = (1L << 53) - 1;
 
@@ -53,6 +56,7 @@ public final class BackupWriter {
         rejectEarlierGeneration(bounds.getGeneration());
         rejectRollback();
         rejectExpiredRollback(bounds.getFloorOffset());
+        long verifiedFileOffset = deleteDamagedFiles(bounds.getFloorOffset());
         copyEvents(bounds.getFloorOffset(), bounds.getEndOffset(), progressListener);
         for (int attempt = 0; attempt < MAX_STATE_ATTEMPTS; attempt++) {
             BackupState state = readClusterState();
@@ -60,7 +64,11 @@ public final class BackupWriter {
             FeedSnapshot feed = state.getFeed();
             copyEvents(startOffset, feed.getEndOffset(), progressListener);
             if (directory.findCoveredOffset(startOffset) >= feed.getEndOffset()) {
-                directory.writeFile(BackupDirectory.STATE_NAME, state);
+                directory.writeFile(
+                        BackupDirectory.STATE_NAME,
+                        state.toBuilder()
+                                .setVerifiedFileOffset(verifiedFileOffset)
+                                .build());
                 directory.listEventFiles().stream()
                         .filter(file -> file.lastOffset() <= startOffset)
                         .forEach(file -> directory.disk().delete(file.getName()));
@@ -145,6 +153,33 @@ public final class BackupWriter {
                 && TermHistory.isRolledBack(stored, readClusterState().getFeed())) {
             throw createRollbackError(stored.getEndOffset());
         }
+    }
+
+    /**
+     * Verifies the next files in rotation, and deletes the damaged ones, whose events are then copied again. Returns the
+     * first offset of the last file that it verified.
+     */
+    private long deleteDamagedFiles(long floorOffset) {
+        long previousOffset = directory.disk().exists(BackupDirectory.STATE_NAME)
+                ? directory
+                        .readLastRecord(BackupDirectory.STATE_NAME, BackupState.parser())
+                        .getVerifiedFileOffset()
+                : 0;
+        var files = directory.listEventFiles().stream()
+                .filter(file -> file.lastOffset() > floorOffset)
+                .sorted(Comparator.comparing(file -> file.firstOffset() <= previousOffset))
+                .iterator();
+        long verifiedOffset = previousOffset;
+        long verifiedBytes = 0;
+        while (files.hasNext() && verifiedBytes < MAX_VERIFIED_BYTES) {
+            BackupDirectory.EventFile file = files.next();
+            verifiedBytes += directory.readFileSize(file);
+            verifiedOffset = file.firstOffset();
+            if (!directory.isIntact(file)) {
+                directory.disk().delete(file.getName());
+            }
+        }
+        return verifiedOffset;
     }
 
     private static BackupException createRollbackError(long offset) {

@@ -25,7 +25,10 @@ public final class TermHistory {
             return true;
         }
         if (earlier.getTermStartsCount() == 0 || current.getTermStartsCount() == 0) {
-            return false;
+            // Time samples are only appended and thinned out, so a continuation has no other sample of these offsets.
+            return current.getTimeSamplesList().stream()
+                    .anyMatch(sample -> sample.getFirstOffset() <= earlier.getEndOffset()
+                            && !earlier.getTimeSamplesList().contains(sample));
         }
         TermStart last = earlier.getTermStartsList().getLast();
         List<TermStart> currentStarts = current.getTermStartsList();
