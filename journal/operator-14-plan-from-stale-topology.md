@@ -12,5 +12,6 @@ the report's topology, so a stale node always refused; the test showed that.
 
 **Test:** `RecoveryTest.plansFromNewestTopologyThroughNodeThatMissedAdditions`.
 
-In the reproduction, the stale gateway now answers 503, because it [cannot check tokens](recovery-12-stored-tokens.md) while a peer has a newer state.
-An adapted run that gave the CLI that gateway and a current one recovered, and ended no call of a healthy shard.
+**Second fix:** The stale gateway then answered 503 to every request, because it [could not check tokens](operator-6-replayed-tokens.md) while a peer had a
+newer state, and no leader could send that state. It now asks that peer for it. The test is
+`StaleNodeTest.takesTheNewestTokensFromAPeerWhileTheControllerHasNoLeader`.

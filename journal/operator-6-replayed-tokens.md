@@ -9,7 +9,7 @@
 **Fix:** `TokenLoader` passes tokens on only once the replica has caught up. Without a leader, it uses the stored state if no
 reachable member reports a newer one.
 
-**Cost:** While the controller has no leader, a restarted node answers 503 for 1 s more, and until a leader returns if its state
+**Cost:** While the controller has no leader, a restarted node answers 503 for 1 s more, and for another second if its state
 is outdated.
 
 **Test:** `StaleNodeTest.checksNoTokenUntilItHasCaughtUp`.

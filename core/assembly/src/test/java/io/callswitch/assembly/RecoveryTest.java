@@ -6,6 +6,7 @@ import static io.callswitch.assembly.TestCluster.getValue;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.callswitch.controller.TokenRegistry;
+import io.callswitch.controller.proto.ControllerMessage;
 import io.callswitch.controller.recovery.RecoveryPlan;
 import io.callswitch.delivery.StreamRequest;
 import io.callswitch.feed.Partitioning;
@@ -435,6 +436,11 @@ class RecoveryTest {
         cluster.loseDisks(List.of("switch-1", "switch-2", "switch-3"));
         simulation.runFor(5 * SECOND);
         simulation.getNetwork().heal();
+        // Otherwise gateway-4 would take the newest state from a peer.
+        simulation
+                .getNetwork()
+                .addInterceptor(
+                        envelope -> !(envelope.message() instanceof ControllerMessage message && message.hasState()));
         cluster.startNode("gateway-4");
         simulation.runFor(5 * SECOND);
         assertThat(cluster.getNode("gateway-4").getController().getNodes()).hasSize(7);

@@ -29,11 +29,17 @@ final class ChangeSubmitter {
     private final Replication replication;
     private final ControllerReplica replica;
     private final ControllerSettings settings;
+    private final PauseDetector pauseDetector;
     private final Queue<Request> requests = new ArrayDeque<>();
     private @Nullable Attempt attempt;
 
     ChangeSubmitter(
-            Environment environment, Replication replication, ControllerReplica replica, ControllerSettings settings) {
+            Environment environment,
+            Replication replication,
+            ControllerReplica replica,
+            ControllerSettings settings,
+            PauseDetector pauseDetector) {
+        this.pauseDetector = pauseDetector;
         this.environment = environment;
         this.replication = replication;
         this.replica = replica;
@@ -60,8 +66,13 @@ final class ChangeSubmitter {
                     Result.ofError(ErrorCode.OVERLOADED, MAX_QUEUED_REQUESTS + " cluster changes are already waiting"));
             return;
         }
-        long deadlineMicros = environment.scheduler().getMonotonicMicros() + settings.changeTimeoutMicros();
-        requests.add(new Request(computeChange, precondition, callback, deadlineMicros));
+        long nowMicros = environment.scheduler().getMonotonicMicros();
+        requests.add(new Request(
+                computeChange,
+                precondition,
+                callback,
+                nowMicros + settings.changeTimeoutMicros(),
+                pauseDetector.findRecentLongPause(nowMicros)));
         if (attempt == null) {
             sendAttempt();
         }
@@ -111,7 +122,9 @@ final class ChangeSubmitter {
         }
         if (attempt == null) {
             Attempt created = createAttempt(requests.element(), replica.getState());
-            Problem violation = requests.element().precondition.findViolation(replica.getState(), created.change);
+            Problem violation = requests.element()
+                    .precondition
+                    .findViolation(replica.getState(), created.change, findPause(requests.element()));
             if (violation != null) {
                 requests.remove().callback.accept(new Result.Failure<>(violation));
                 environment.scheduler().execute(this::sendAttempt);
@@ -132,10 +145,17 @@ final class ChangeSubmitter {
         }
     }
 
+    private PauseDetector.@Nullable LongPause findPause(Request request) {
+        return request.pauseAtArrival != null
+                ? request.pauseAtArrival
+                : pauseDetector.findRecentLongPause(environment.scheduler().getMonotonicMicros());
+    }
+
     private Attempt createAttempt(Request request, ControllerState state) {
         ControllerChange.Builder change;
         Result<Long> result;
         try {
+            request.precondition.requireVersionReached(state);
             change = request.computeChange.apply(state);
             result = Result.of(state.getVersion() + 1);
         } catch (ProblemException exception) {
@@ -151,7 +171,8 @@ final class ChangeSubmitter {
             Function<ControllerState, ControllerChange.Builder> computeChange,
             ChangePrecondition precondition,
             Consumer<Result<Long>> callback,
-            long deadlineMicros) {}
+            long deadlineMicros,
+            PauseDetector.@Nullable LongPause pauseAtArrival) {}
 
     private record Attempt(ControllerChange change, Result<Long> result) {}
 }

@@ -58,13 +58,14 @@ public final class Controller implements ClusterView {
         this.replication = replication;
         this.settings = settings;
         replica = new ControllerReplica(storage);
-        submitter = new ChangeSubmitter(environment, replication, replica, settings);
         collector = new ReportCollector(
                 environment,
                 replication,
                 replica,
                 settings,
                 queryId -> ControllerMessage.newBuilder().setReportQueryId(queryId));
+        var pauseDetector = new PauseDetector(replication, replica, collector);
+        submitter = new ChangeSubmitter(environment, replication, replica, settings, pauseDetector);
         clusterSettings = new SettingsRegistry(settingSeeds, replica, submitter, collector);
         recovery = new ClusterRecovery(
                 environment.scheduler(),
@@ -78,8 +79,15 @@ public final class Controller implements ClusterView {
                 replication,
                 (nodeId, probe) ->
                         sendMessage(nodeId, ControllerMessage.newBuilder().setHealthProbe(probe)));
-        tokenLoader =
-                new TokenLoader(environment.nodeId(), environment.scheduler(), replication, replica, collector, tokens);
+        tokenLoader = new TokenLoader(
+                environment.nodeId(),
+                environment.scheduler(),
+                replication,
+                replica,
+                collector,
+                tokens,
+                pauseDetector,
+                this::requestState);
         peers = new PeerAvailability(environment, replication, settings);
         local = new LocalAvailability(
                 environment,
@@ -242,6 +250,7 @@ public final class Controller implements ClusterView {
 
     private void handleMessage(String senderId, ControllerMessage message, NodeActivity activity) {
         boolean changesCluster = message.hasChange()
+                || message.hasState()
                 || message.getRecoveryQuery().hasReservation()
                 || message.getRecoveryQuery().getMovedStorageIdsCount() > 0;
         if (changesCluster && !nodes.isEmpty() && Topologies.findMember(replica.getTopology(), senderId) == null) {
@@ -263,6 +272,12 @@ public final class Controller implements ClusterView {
                 collector.onReport(senderId, message.getReport());
                 recovery.onReport(senderId, message.getReport());
             }
+            case STATE_QUERY -> {
+                if (Topologies.findMember(replica.getTopology(), senderId) != null) {
+                    sendMessage(senderId, ControllerMessage.newBuilder().setState(replica.getState()));
+                }
+            }
+            case STATE -> replica.publishPeerState(message.getState());
             case CONTENT_NOT_SET -> {}
         }
     }
@@ -285,6 +300,12 @@ public final class Controller implements ClusterView {
                 .addAllWarnings(recovery.getWarnings())
                 .addAllWarnings(clusterSettings.getWarnings())
                 .addAllWarnings(activity.getWarnings());
+    }
+
+    private void requestState(String receiverId) {
+        if (environment.network().getFormats().canWriteFormat3()) {
+            sendMessage(receiverId, ControllerMessage.newBuilder().setStateQuery(true));
+        }
     }
 
     private void sendReport(String receiverId, NodeReport.Builder report) {

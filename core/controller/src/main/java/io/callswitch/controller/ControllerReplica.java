@@ -77,6 +77,11 @@ final class ControllerReplica {
         publishState(readStoredState(), 0);
     }
 
+    /** Adopts a state that another node has applied, if it is newer. */
+    void publishPeerState(ControllerState peerState) {
+        publishState(peerState, 0);
+    }
+
     void addListener(Runnable listener) {
         listeners.add(listener);
     }

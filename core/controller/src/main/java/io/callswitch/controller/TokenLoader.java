@@ -4,11 +4,12 @@ import io.callswitch.protocol.Groups;
 import io.callswitch.replication.ReplicatedLog;
 import io.callswitch.replication.Replication;
 import io.callswitch.runtime.Scheduler;
+import java.util.function.Consumer;
 
 /**
  * Passes the replica's tokens to the {@link TokenRegistry}, except while this node may hold outdated ones: from its start or
  * its removal until it has caught up. If the controller has no leader to catch up with, calls must continue, so the node then
- * uses its stored tokens while no reachable member has a newer state.
+ * uses the newest state that a reachable member has.
  */
 final class TokenLoader {
     private static final long COMPARISON_INTERVAL_MICROS = 1_000_000;
@@ -20,6 +21,7 @@ final class TokenLoader {
     private final TokenRegistry tokens;
     private final Scheduler scheduler;
     private final PauseDetector pauseDetector;
+    private final Consumer<String> requestState;
     private boolean complete = true;
     private boolean caughtUp;
     private boolean comparing;
@@ -34,14 +36,17 @@ final class TokenLoader {
             Replication replication,
             ControllerReplica replica,
             ReportCollector collector,
-            TokenRegistry tokens) {
+            TokenRegistry tokens,
+            PauseDetector pauseDetector,
+            Consumer<String> requestState) {
         this.nodeId = nodeId;
         this.replication = replication;
         this.replica = replica;
         this.collector = collector;
         this.tokens = tokens;
         this.scheduler = scheduler;
-        pauseDetector = new PauseDetector(replication, replica, collector);
+        this.pauseDetector = pauseDetector;
+        this.requestState = requestState;
     }
 
     void onStateChanged() {
@@ -97,6 +102,12 @@ final class TokenLoader {
                 loadTokens();
             } else {
                 tokens.markUnloaded();
+                if (replication.getLeaderId(Groups.CONTROLLER) == null) {
+                    reports.entrySet().stream()
+                            .filter(report -> report.getValue().getStateVersion() == reportedVersion)
+                            .findFirst()
+                            .ifPresent(report -> requestState.accept(report.getKey()));
+                }
             }
         });
     }

@@ -20,6 +20,8 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ControllerTest {
     private ControllerCluster cluster;
@@ -239,6 +241,37 @@ class ControllerTest {
                     callback -> cluster.getAdmin(1).withPrecondition(violated).drainNode("switch-3", callback));
         }
         cluster.waitForStatus(1, ControllerCluster::isBalanced);
+    }
+
+    @Test
+    void refusesAnExpectedVersionThatTheClusterHasNotReached() {
+        cluster = new ControllerCluster(3);
+        var precondition = new ChangePrecondition(
+                OptionalLong.of(cluster.controllers.get(1).getState().getVersion() + 100), () -> true);
+
+        assertError(
+                ErrorCode.INVALID_STATE,
+                callback -> cluster.getAdmin(1).withPrecondition(precondition).drainNode("switch-3", callback));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void refusesAChangeWithNoVersionAfterAPauseOnlyIfTheClusterChanged(boolean clusterChanged) {
+        cluster = new ControllerCluster(6);
+        var delayed = cluster.getAdmin(1).withPrecondition(new ChangePrecondition(OptionalLong.empty(), () -> true));
+        cluster.simulation.runFor(3_000_000);
+        cluster.getMachine(1).pause();
+        cluster.simulation.runFor(3_000_000);
+        if (clusterChanged) {
+            assertSuccess(callback -> cluster.getAdmin(2).undrainNode("switch-6", callback));
+        }
+        cluster.getMachine(1).resume();
+
+        if (clusterChanged) {
+            assertError(ErrorCode.INVALID_STATE, callback -> delayed.drainNode("switch-6", callback));
+            cluster.simulation.runFor(3_000_000);
+        }
+        assertSuccess(callback -> delayed.drainNode("switch-6", callback));
     }
 
     @Test

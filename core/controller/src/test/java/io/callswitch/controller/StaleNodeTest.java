@@ -69,6 +69,24 @@ class StaleNodeTest {
     }
 
     @Test
+    void takesTheNewestTokensFromAPeerWhileTheControllerHasNoLeader() {
+        requireSuccess(callback -> cluster.getAdmin(1).addToken(OLD_TOKEN, callback));
+        cluster.simulation.runFor(1_000_000);
+        cluster.getMachine(6).crash();
+        requireSuccess(callback -> cluster.getAdmin(1).revokeToken(OLD_TOKEN.getTokenId(), callback));
+        requireSuccess(callback -> cluster.getAdmin(1).addToken(createToken("new"), callback));
+        cluster.getMachine(1).crash();
+        cluster.getMachine(2).crash();
+        cluster.startNode(6);
+
+        cluster.simulation.runUntil(getTokens(6)::isLoaded, 20_000_000);
+
+        assertThat(cluster.controllers.get(6).hasCurrentState()).isFalse();
+        assertThat(getTokens(6).authenticate("old")).isNull();
+        assertThat(getTokens(6).authenticate("new")).isNotNull();
+    }
+
+    @Test
     void rejectsNoUnknownTokenWhileItIsCutOff() {
         assertThat(getTokens(6).isComplete()).isTrue();
         cluster.simulation.getNetwork().isolate("switch-6");
