@@ -18,3 +18,5 @@ Renumbering the earlier events was rejected, since calls would stay down while e
 the cluster has format 2, or if the copied log holds the entries of another recovery.
 
 **Test:** `RestoreTest.keepsTheEventsOfCopiesWhoseSegmentsAreOlderThanTheirLogs` and `expiresOnlyTheCursorsBeforeAGapInTheSegmentsOfAllCopies`.
+
+In the reproduction, `start=earliest` now has all 20 bills. It still reports a failure, because it expects the subscription to pass the 1,022 lost events with no 410.
