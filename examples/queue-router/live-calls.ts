@@ -5,6 +5,8 @@ export interface LiveCall {
   legs: Pick<Leg, "leg_id" | "agent_id" | "direction" | "role" | "answered_at">[];
   /** The agents who have no entry in `legs` yet: those of an offer, or of a split's target before its first event. */
   reservedAgentIds: string[];
+  /** The agents who are free again, although their offers have an unknown outcome and may still take effect. */
+  undecidedAgentIds?: Set<string>;
 }
 
 export const ROUTING_EVENT_TYPES: CallEvent["type"][] = [
@@ -74,8 +76,8 @@ export class LiveCalls {
     }
   }
 
-  getBusyAgentIds(): Set<string | undefined> {
-    const calls = [...this.callsById.values()];
+  getBusyAgentIds(excludedCall?: LiveCall): Set<string | undefined> {
+    const calls = [...this.callsById.values()].filter((call) => call !== excludedCall);
     return new Set(calls.flatMap((call) => [...call.legs.map((leg) => leg.agent_id), ...call.reservedAgentIds]));
   }
 

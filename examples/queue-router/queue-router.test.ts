@@ -139,6 +139,38 @@ test("serves the other callers while one is offline, and that one afterwards", a
   await waitForOffer(offlineCallId!);
 });
 
+test("frees the agent if a call goes offline after its read", async (context) => {
+  const offlineCallId = await enqueueCaller("late-outage", "17");
+  const onlineCallId = await enqueueCaller("late-outage", "18");
+  let refusalCount = 0;
+  const interceptor = simulateOfflineCalls((callId) => callId === offlineCallId && ++refusalCount > 0);
+  const { environment } = await startProxy(context, cluster.gatewayUrls[0]!, (request, response) => {
+    if (request.method === "POST" || refusalCount > 0) interceptor(request, response);
+  });
+  const router = startExample("queue-router", ["late-outage", "i1=2041"], environment);
+  context.after(() => router.stop());
+
+  await waitForOffer(onlineCallId);
+  assert.ok(refusalCount < 60, `The agent was reserved for ${refusalCount} refused requests`);
+});
+
+test("offers a call before it has read the history of all 1,000 agents", async (context) => {
+  const callId = await enqueueCaller("large", "19");
+  const agentIds = new Set<string>();
+  // Only the searches for the first 64 agents get a response.
+  const { environment } = await startProxy(context, cluster.gatewayUrls[0]!, ({ url }, response) => {
+    const agentId = /agent_id=(\w+)/.exec(url!)?.[1];
+    if (agentId && agentIds.size < 64) agentIds.add(agentId);
+    if (agentId && !agentIds.has(agentId)) response.writeHead(200);
+  });
+  const agents = Array.from({ length: 1000 }, (_, index) => `j${index}=2041`);
+  const router = startExample("queue-router", ["large", ...agents], environment);
+  context.after(() => router.stop());
+
+  // A search that has timed out is logged.
+  assert.doesNotMatch(await router.waitForOutput(new RegExp(`^.*Offered ${callId}`, "s")), /No response/);
+});
+
 test("offers nothing to an agent whose call is offline", async (context) => {
   const onlineCallIds = new Set<string>();
   const interceptor = simulateOfflineCalls((callId) => !onlineCallIds.has(callId));

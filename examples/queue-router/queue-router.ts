@@ -7,6 +7,8 @@ import { type LiveCall, LiveCalls } from "./live-calls.js";
 const RING_TIMEOUT_MS = 15_000;
 const WRAP_UP_MS = 2000;
 const RETRY_DELAY_MS = 1000;
+/** The SDK retries a request to an offline call until this timeout, and the offer's agent is reserved meanwhile. */
+const OFFER_OPTIONS = { timeoutMs: 5000 };
 
 /** Matches one queue's callers with its agents. Each call's requests run concurrently with those of the others. */
 export class QueueRouter {
@@ -16,6 +18,7 @@ export class QueueRouter {
   /** An agent may have hung up just before the snapshot. */
   readonly #firstOfferMs = Date.now() + WRAP_UP_MS;
 
+  /** @param lastBusyMsByAgentId has Infinity for an agent who must get no call yet */
   constructor(
     private readonly client: CallswitchClient,
     private readonly queue: string,
@@ -27,6 +30,7 @@ export class QueueRouter {
   }
 
   handleEvent(event: CallEvent): void {
+    if (event.type === "call.split") this.#cancelLateOffers(event.call_id, event.data.targets);
     this.#calls.handleEvent(event);
     const agentId = event.type === "leg.hangup" && event.data.agent_id;
     if (agentId && this.numbersByAgentId.has(agentId)) this.lastBusyMsByAgentId.set(agentId, Date.now());
@@ -34,10 +38,10 @@ export class QueueRouter {
 
   /** Starts the offers and dequeues that are due. An unexpected error of one is an unhandled rejection. */
   routeCalls(): void {
-    const idleAgentIds = Date.now() < this.#firstOfferMs ? [] : this.#findIdleAgents();
     const queuedCalls = [...this.#calls.callsById]
       .filter(([callId, call]) => call.stay?.queue === this.queue && !this.#pendingCallIds.has(callId))
       .sort(([, first], [, second]) => first.stay!.enqueued_at.localeCompare(second.stay!.enqueued_at));
+    const idleAgentIds = queuedCalls.length === 0 || Date.now() < this.#firstOfferMs ? [] : this.#findIdleAgents();
     for (const [callId, call] of queuedCalls) {
       if (call.stay!.answered_at) void this.#trackTask(callId, this.#dequeueCall(callId));
       else if (idleAgentIds.length > 0 && call.reservedAgentIds.length === 0 && findTransferableLeg(call.legs))
@@ -74,11 +78,12 @@ export class QueueRouter {
     call.reservedAgentIds = [agentId];
     try {
       // The events may be behind, and do not tell whether the call is offline.
-      const { status, queue_stay, legs } = await this.client.getCall(callId);
+      const { status, queue_stay, legs } = await this.client.getCall(callId, OFFER_OPTIONS);
       const leg = queue_stay?.queue === this.queue && !queue_stay.answered_at && findTransferableLeg(legs);
       if (status !== "active" || !leg) return;
-      if (!leg.answered_at) await this.client.sendCommand(callId, { type: "answer", leg_id: leg.leg_id });
-      await this.#sendUntilDecided(callId, {
+      if (!leg.answered_at)
+        await this.client.sendCommand(callId, { type: "answer", leg_id: leg.leg_id }, OFFER_OPTIONS);
+      isTransferred = await this.#sendUntilDecided(callId, {
         type: "blind_transfer",
         leg_id: leg.leg_id,
         agent_id: agentId,
@@ -86,28 +91,49 @@ export class QueueRouter {
         ring_timeout_ms: RING_TIMEOUT_MS,
         keep_on_failure: true,
       });
-      isTransferred = true;
-      console.log(`Offered ${callId} to ${agentId}`);
+      if (isTransferred) console.log(`Offered ${callId} to ${agentId}`);
+      else (call.undecidedAgentIds ??= new Set()).add(agentId);
     } finally {
       if (!isTransferred) call.reservedAgentIds = [];
     }
   }
 
-  /** Retries `command` with one request id after an unknown outcome, because the agent's phone may be ringing. */
-  async #sendUntilDecided(callId: string, command: Command): Promise<unknown> {
+  /**
+   * Retries `command` with one request id after an unknown outcome, for as long as the agent's phone may be ringing.
+   * Returns false if the outcome is still unknown then.
+   */
+  async #sendUntilDecided(callId: string, command: Command): Promise<boolean> {
     const request_id = generateRequestId();
-    let mayHaveTakenEffect = false;
+    let ringDeadlineMs: number | undefined;
     for (;;) {
       try {
-        return await this.client.sendCommand(callId, { ...command, request_id });
+        await this.client.sendCommand(callId, { ...command, request_id }, OFFER_OPTIONS);
+        return true;
       } catch (error) {
         if (!isRetryableError(error)) throw error;
-        mayHaveTakenEffect ||= error.outcome === "unknown";
-        if (!mayHaveTakenEffect) throw error;
+        if (error.outcome === "unknown") ringDeadlineMs ??= Date.now() + RING_TIMEOUT_MS;
+        if (ringDeadlineMs === undefined) throw error;
         console.warn(error.message);
+        if (Date.now() >= ringDeadlineMs) return false;
         await setTimeout(RETRY_DELAY_MS);
       }
     }
+  }
+
+  /** An undecided offer can take effect when its call returns, although its agent has another call by then. */
+  #cancelLateOffers(sourceCallId: string, targets: { call_id: string; agent_ids: string[] }[]): void {
+    const source = this.#calls.callsById.get(sourceCallId);
+    for (const agentId of source?.undecidedAgentIds ?? []) {
+      const target = targets.find(({ agent_ids }) => agent_ids.includes(agentId));
+      if (target && this.#calls.getBusyAgentIds(source).has(agentId))
+        void this.#hangUpRingingLeg(target.call_id, agentId).catch(handleRequestError);
+    }
+  }
+
+  async #hangUpRingingLeg(callId: string, agentId: string): Promise<void> {
+    const { legs } = await this.client.getCall(callId, OFFER_OPTIONS);
+    const leg = legs.find(({ agent_id, answered_at }) => agent_id === agentId && !answered_at);
+    if (leg) await this.client.sendCommand(callId, { type: "hangup", leg_id: leg.leg_id }, OFFER_OPTIONS);
   }
 
   async #dequeueCall(callId: string): Promise<void> {

@@ -1,25 +1,33 @@
 import assert from "node:assert/strict";
-import { test } from "node:test";
-import { type Call, type CallswitchClient, CallswitchError, type Outcome } from "@callswitch/sdk";
+import { test, type TestContext } from "node:test";
+import {
+  type Call,
+  type CallEvent,
+  type CallswitchClient,
+  CallswitchError,
+  type Command,
+  type Outcome,
+} from "@callswitch/sdk";
 import { waitUntil } from "@callswitch/testing";
 import { QueueRouter } from "./queue-router.js";
+
+function createWaitingCall(call_id: string, status: Call["status"] = "active"): Call {
+  const time = new Date().toISOString();
+  return {
+    call_id,
+    status,
+    queue: "sales",
+    queue_stay: { queue: "sales", enqueued_at: time },
+    legs: [{ leg_id: `${call_id}-1`, role: "participant", answered_at: time }],
+  } as Call;
+}
 
 /**
  * Routes the calls `c1` and `c2` to one agent, and returns the call id of each command through the first that succeeds.
  * A read of `c1` has `status` and its legs, as from a node with a replica. Its first commands fail with `outcomes`.
  */
 async function recordOffers(status: Call["status"], outcomes: Outcome[]): Promise<string[]> {
-  const time = new Date().toISOString();
-  const calls = ["c1", "c2"].map(
-    (call_id) =>
-      ({
-        call_id,
-        status: call_id === "c1" ? status : "active",
-        queue: "sales",
-        queue_stay: { queue: "sales", enqueued_at: time },
-        legs: [{ leg_id: `${call_id}-1`, role: "participant", answered_at: time }],
-      }) as Call,
-  );
+  const calls = [createWaitingCall("c1", status), createWaitingCall("c2")];
   const callIds: string[] = [];
   let isTransferred = false;
   const client = {
@@ -56,4 +64,53 @@ test("gives the agent to the next caller after a refused offer", async () => {
 
 test("keeps the agent reserved when a refusal follows an unknown outcome", async () => {
   assert.deepEqual(await recordOffers("active", ["unknown", "refused"]), ["c1", "c1", "c1"]);
+});
+
+/** Routes `c1`, which stays offline after a transfer with an unknown outcome, until its agent gets `c2`. Each refusal takes 8 s. */
+async function routePastUndecidedOffer(context: TestContext) {
+  const getRealTimeMs = Date.now.bind(Date);
+  let clockOffsetMs = 0;
+  context.mock.method(Date, "now", () => getRealTimeMs() + clockOffsetMs);
+  const calls = [createWaitingCall("c1"), createWaitingCall("c2")];
+  const commands: string[] = [];
+  let hasOutage = true;
+  // The router polls an offline call, which would keep the process alive.
+  context.after(() => {
+    hasOutage = false;
+    calls[0]!.status = "active";
+  });
+  const client = {
+    getCall: (callId: string) => Promise.resolve(calls.find(({ call_id }) => call_id === callId)),
+    sendCommand(callId: string, { type, leg_id }: Command & { leg_id: string }) {
+      commands.push(`${type} ${leg_id}`);
+      if (callId !== "c1" || !hasOutage) return Promise.resolve();
+      calls[0]!.status = "offline";
+      const outcome = commands.length === 1 ? "unknown" : "refused";
+      if (outcome === "refused") clockOffsetMs += 8000;
+      return Promise.reject(new CallswitchError("call_offline", outcome, "Call c1 is offline.", { status: 503 }));
+    },
+  } as unknown as CallswitchClient;
+  const router = new QueueRouter(client, "sales", new Map([["a1", "2041"]]), new Map(), calls);
+  await waitUntil("the router has sent four commands", () => {
+    router.routeCalls();
+    return commands.length === 4;
+  });
+  return { router, calls, commands };
+}
+
+test("frees the agent of an offline call once an undecided offer would have stopped ringing", async (context) => {
+  const { commands } = await routePastUndecidedOffer(context);
+
+  assert.deepEqual(commands, [...Array<string>(3).fill("blind_transfer c1-1"), "blind_transfer c2-1"]);
+});
+
+test("cancels an undecided offer that takes effect while its agent has another call", async (context) => {
+  const { router, calls, commands } = await routePastUndecidedOffer(context);
+  calls.push({ call_id: "c3", legs: [...calls[0]!.legs, { leg_id: "c3-1", agent_id: "a1" }] } as Call);
+
+  const targets = [{ call_id: "c3", agent_ids: ["a1"] }];
+  router.handleEvent({ type: "call.split", call_id: "c1", data: { targets } } as CallEvent);
+
+  await waitUntil("the router has sent another command", () => commands.length > 4);
+  assert.equal(commands[4], "hangup c3-1");
 });
