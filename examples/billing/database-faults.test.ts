@@ -1,13 +1,15 @@
 import assert from "node:assert/strict";
 import { once } from "node:events";
+import { readFileSync } from "node:fs";
 import { type AddressInfo, connect, createServer } from "node:net";
 import { test, type TestContext } from "node:test";
-import type { NewToken } from "@callswitch/sdk";
+import type { NewToken, Subscription } from "@callswitch/sdk";
 import { waitUntil } from "@callswitch/testing";
 import pg from "pg";
 import { startFixture } from "../support/test-fixture.js";
+import { startProxy } from "../support/test-proxy.js";
 
-const { client, startProcess, startExample } = await startFixture();
+const { cluster, client, startProcess, startExample } = await startFixture();
 
 /** Starts a database, and creates an application so that the test has its own subscription. */
 async function startDatabase(context: TestContext, application: string) {
@@ -77,4 +79,46 @@ test("billing exits if its database loses bills while it runs", async (context) 
   await database.query("TRUNCATE progress, bills, totals; INSERT INTO progress TABLE progress_copy");
 
   await assert.rejects(billing.waitForOutput(await createEndedLeg()), /has lost bills/);
+});
+
+test("with --after-restore, billing refuses a lost offset if its subscription has expired since", async (context) => {
+  const { database, environment } = await startDatabase(context, "expiry");
+  await database.query(readFileSync(new URL("schema.sql", import.meta.url), "utf8"));
+  await database.query("INSERT INTO progress VALUES ('billing', 1)");
+  const proxy = await startProxy(context, cluster.gatewayUrls[0]!, ({ method }, response) => {
+    if (method === "PUT") response.writeHead(200, { "content-type": "application/json" }).end('{"expired": true}');
+  });
+
+  const billing = startExample("billing", ["--after-restore"], { ...environment, ...proxy.environment });
+
+  await assert.rejects(billing.waitForOutput(/Billing after/), /Unbilled legs may have expired/);
+});
+
+// This test deletes the other subscriptions and expires the cluster's events, so it is the last.
+test("with --after-restore, billing does not skip the legs that retention has removed", async (context) => {
+  const { subscriptions } = await client.sendRequest<{ subscriptions: Subscription[] }>(
+    "GET",
+    "/v1/subscriptions?application=*",
+  );
+  for (const { application } of subscriptions)
+    await client.sendRequest("DELETE", `/v1/subscriptions/billing?application=${application}`);
+  const { database, environment } = await startDatabase(context, "retention");
+  const startBilling = () => startExample("billing", ["--after-restore"], environment);
+  const billing = startBilling();
+  const { offset } = await client.getSnapshot();
+  await billing.waitForOutput(await createEndedLeg());
+  await client.sendRequest("PUT", "/v1/settings/event_retention", { value: "1s" });
+  await waitUntil("the billed leg has expired", async () => {
+    const headers = { authorization: `Bearer ${cluster.token}` };
+    const response = await fetch(`${cluster.gatewayUrls[0]}/v1/events?after_offset=${offset}`, { headers });
+    await response.body?.cancel();
+    return response.status === 410;
+  });
+  await billing.kill();
+
+  await database.query(`TRUNCATE bills, totals; UPDATE progress SET processed_offset = ${offset}`);
+  await assert.rejects(startBilling().waitForOutput(/Billing after/), /cursor_expired/);
+
+  await database.query("DELETE FROM progress");
+  await startBilling().waitForOutput(await createEndedLeg());
 });

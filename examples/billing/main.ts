@@ -19,13 +19,13 @@ const database = new pg.Pool({
 });
 await database.query(readFileSync(new URL("schema.sql", import.meta.url), "utf8"));
 
-await client.createSubscription(SUBSCRIPTION, {
+const subscription = await client.createSubscription(SUBSCRIPTION, {
   filter: { types: ["leg.hangup"] },
   start: "earliest",
   partitions: getPartitionCount(),
   order: "call",
 });
-if (isAfterRestore) await replaceExpiredOffsets();
+if (isAfterRestore) await replaceLostOffsets();
 /** The highest offset that the database has confirmed for each partition since its assignment. */
 const confirmedOffsets = new Map<number, number>();
 const heldPartitions = new Set<PartitionContext>();
@@ -54,20 +54,24 @@ function formatProgressKey(partition: number): string {
 }
 
 /** Replays every retained leg instead of those after the cursor, because the database may be older than the cursor. */
-async function replaceExpiredOffsets(): Promise<void> {
+async function replaceLostOffsets(): Promise<void> {
   const { rows } = await database.query<{ processed_offset: string }>("SELECT DISTINCT processed_offset FROM progress");
-  const expiredOffsets: string[] = [];
+  const lostOffsets: string[] = [];
   for (const { processed_offset } of rows)
-    if (await isOffsetExpired(Number(processed_offset))) expiredOffsets.push(processed_offset);
-  if (expiredOffsets.length === 0) return;
+    if (await isOffsetLost(Number(processed_offset))) lostOffsets.push(processed_offset);
+  if (lostOffsets.length === 0) return;
+  if (subscription.expired)
+    throw new Error(`Unbilled legs may have expired. To continue without them, seek ${SUBSCRIPTION} to earliest.`);
+  console.warn(`The cluster has lost the offsets ${lostOffsets.join(", ")}. Billing replays the retained legs.`);
   const { acked_offset } = await client.seekSubscription(SUBSCRIPTION, { start: "earliest" });
   await database.query("UPDATE progress SET processed_offset = $1 WHERE processed_offset = ANY($2)", [
     acked_offset,
-    expiredOffsets,
+    lostOffsets,
   ]);
 }
 
-async function isOffsetExpired(afterOffset: number): Promise<boolean> {
+/** Returns false for an offset that retention has passed, because unbilled legs may have expired with it. */
+async function isOffsetLost(afterOffset: number): Promise<boolean> {
   const probe = client.consumeEvents(() => undefined, { afterOffset, filter: { types: ["leg.hangup"] } });
   try {
     await Promise.race([probe.done, probe.waitUntilReady()]);
@@ -75,8 +79,7 @@ async function isOffsetExpired(afterOffset: number): Promise<boolean> {
     return false;
   } catch (error) {
     if (!(error instanceof CallswitchError && error.code === "cursor_expired")) throw error;
-    console.warn(`${error.message} Billing replays the retained legs, and cannot bill an earlier one.`);
-    return true;
+    return error.offsetLost;
   }
 }
 

@@ -15,6 +15,8 @@ export class CallswitchError extends Error {
   readonly successors: string[];
   /** How long an overloaded cluster asks its clients to wait before they retry. */
   readonly retryAfterMs?: number;
+  /** For `cursor_expired`, whether the cause is not retention, but a restore, a recovery or an offset of another cluster. */
+  readonly offsetLost: boolean;
   /** The id of a failed command. After the outcome `unknown`, send the command again with this id. */
   requestId?: string;
 
@@ -22,12 +24,19 @@ export class CallswitchError extends Error {
     readonly code: Code,
     readonly outcome: Outcome,
     message: string,
-    details: { status?: number; successors?: string[]; retryAfterMs?: number; cause?: unknown } = {},
+    details: {
+      status?: number;
+      successors?: string[];
+      retryAfterMs?: number;
+      offsetLost?: boolean;
+      cause?: unknown;
+    } = {},
   ) {
     super(message, details);
     this.status = details.status ?? 0;
     this.successors = details.successors ?? [];
     this.retryAfterMs = details.retryAfterMs;
+    this.offsetLost = details.offsetLost ?? false;
   }
 
   /** Whether the same request may succeed later or on another node. */
@@ -40,6 +49,7 @@ export function convertProblem(problem: Problem): CallswitchError {
   return new CallswitchError(problem.code, problem.outcome, problem.detail, {
     ...problem,
     retryAfterMs: problem.retry_after_ms,
+    offsetLost: problem.offset_lost,
   });
 }
 

@@ -29,6 +29,7 @@ Problem:
     call_id: {type: string, description: 'The call that has ended or is superseded. In a join it may be `other_call_id`.'}
     successors: {$ref: '#/components/schemas/Names'}
     retry_after_ms: {type: integer, description: 'The whole cluster is overloaded, so wait this long before a retry on any node.'}
+    offset_lost: {type: boolean, description: 'With `cursor_expired` for a stream or an acknowledgment: the cause is not retention, but the offset is of another cluster or of events that a restore or recovery has lost.'}
 ErrorCode:
   type: string
   enum: [invalid_request, unauthorized, forbidden, not_found, call_not_found, subscription_not_found,

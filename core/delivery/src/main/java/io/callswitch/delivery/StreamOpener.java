@@ -56,8 +56,7 @@ final class StreamOpener {
     }
 
     static Problem createLostOffsetProblem(long offset) {
-        return new Problem(
-                ErrorCode.CURSOR_EXPIRED,
+        return Problem.createLostOffset(
                 "The offset %d has expired: it is of another cluster, or a recovery has lost events around it."
                         .formatted(offset));
     }
@@ -222,6 +221,8 @@ final class StreamOpener {
                     ErrorCode.INVALID_REQUEST,
                     "The offset %d is past the end of the feed, which is %d."
                             .formatted(afterOffset, bounds.endOffset())));
+        } else if (afterOffset < bounds.floorOffset() && bounds.offsetLost()) {
+            refuseStream(createLostOffsetProblem(afterOffset));
         } else if (afterOffset < bounds.floorOffset()) {
             refuseStream(new Problem(
                     ErrorCode.CURSOR_EXPIRED,

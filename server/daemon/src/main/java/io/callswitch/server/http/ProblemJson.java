@@ -34,6 +34,9 @@ public final class ProblemJson {
         if (problem.retryAfterMillis() > 0) {
             generator.writeNumberProperty("retry_after_ms", problem.retryAfterMillis());
         }
+        if (problem.offsetLost()) {
+            generator.writeBooleanProperty("offset_lost", true);
+        }
         generator.writeEndObject();
     }
 }
