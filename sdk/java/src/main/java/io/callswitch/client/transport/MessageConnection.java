@@ -20,17 +20,19 @@ public abstract class MessageConnection extends SimpleChannelInboundHandler<Obje
     final Endpoint endpoint;
     final String path;
     final HttpHeaders additionalHeaders = new DefaultHttpHeaders();
+    final DeferredInput deferredInput = new DeferredInput(this::reportReadComplete);
     private final Listener listener;
     private @Nullable Channel channel;
     private boolean open;
     private boolean closed;
+    private boolean resumeScheduled;
 
     /** Receives a connection's messages. Nothing but {@link #releaseMessages} is called after {@link #close} or {@link #onFailure}. */
     public interface Listener extends MessageSink {
         /** Called when the node has accepted the request. */
         default void onOpen() {}
 
-        /** Called after the messages of one read from the socket. */
+        /** Called after the messages of one read from the socket, and within a read that decompresses to many bytes. */
         default void onReadComplete() {}
 
         void onFailure(CallswitchException failure);
@@ -61,16 +63,33 @@ public abstract class MessageConnection extends SimpleChannelInboundHandler<Obje
 
     /** Stops or resumes reading from the socket, which applies backpressure to the node. */
     public final void setReading(boolean reading) {
-        getChannel().config().setAutoRead(reading);
+        deferredInput.setPaused(!reading);
+        getChannel().config().setAutoRead(deferredInput.acceptsInput());
+        if (reading && deferredInput.hasTasks() && !resumeScheduled) {
+            resumeScheduled = true;
+            getChannel().eventLoop().execute(this::resumeDeferredInput);
+        }
+    }
+
+    private void resumeDeferredInput() {
+        resumeScheduled = false;
+        try {
+            deferredInput.runTasks();
+            reportReadComplete();
+            getChannel().config().setAutoRead(deferredInput.acceptsInput());
+        } catch (RuntimeException | Error cause) {
+            fail(Responses.createConnectionError(endpoint, open, cause));
+        }
     }
 
     /** Ends the calls of the listener as {@link #close} does, but leaves the socket open. */
     public final void detachListener() {
         closed = true;
+        deferredInput.discardTasks();
     }
 
     public final void close() {
-        closed = true;
+        detachListener();
         getChannel().close();
     }
 
@@ -84,6 +103,10 @@ public abstract class MessageConnection extends SimpleChannelInboundHandler<Obje
 
     @Override
     public final void channelReadComplete(ChannelHandlerContext context) {
+        reportReadComplete();
+    }
+
+    private void reportReadComplete() {
         if (!closed) {
             listener.onReadComplete();
         }
@@ -91,7 +114,12 @@ public abstract class MessageConnection extends SimpleChannelInboundHandler<Obje
 
     @Override
     public final void channelInactive(ChannelHandlerContext context) {
-        fail(Responses.createConnectionError(endpoint, open, null));
+        CallswitchException failure = Responses.createConnectionError(endpoint, open, null);
+        if (deferredInput.hasTasks()) {
+            deferredInput.addTask(() -> fail(failure));
+        } else {
+            fail(failure);
+        }
     }
 
     @Override

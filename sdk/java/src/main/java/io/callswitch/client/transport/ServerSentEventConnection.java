@@ -42,7 +42,7 @@ public final class ServerSentEventConnection extends MessageConnection {
         } else if (message instanceof HttpResponse response) {
             if (response.status().equals(HttpResponseStatus.OK)) {
                 if (response.headers().contains(HttpHeaderNames.CONTENT_ENCODING, HttpHeaderValues.ZSTD, true)) {
-                    parser = new FrameDecompressor(parser);
+                    parser = new FrameDecompressor(parser, deferredInput);
                 }
                 reportOpen();
             } else {

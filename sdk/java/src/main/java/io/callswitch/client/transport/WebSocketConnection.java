@@ -19,6 +19,7 @@ import io.netty.handler.codec.http.websocketx.WebSocketClientHandshaker;
 import io.netty.handler.codec.http.websocketx.WebSocketClientHandshaker13;
 import io.netty.handler.codec.http.websocketx.WebSocketFrameDecoder;
 import io.netty.handler.codec.http.websocketx.WebSocketVersion;
+import java.util.Arrays;
 
 /** A WebSocket with one JSON message in each text frame, and compressed server-sent events in each binary frame. */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write ends in channelInactive.
@@ -94,11 +95,20 @@ public final class WebSocketConnection extends MessageConnection {
             implements WebSocketFrameDecoder {}
 
     private final class FrameListener implements WebSocketParser.Listener {
-        private final ChunkParser decompressor = new FrameDecompressor(new ServerSentEventParser(this));
+        private final ChunkParser decompressor =
+                new FrameDecompressor(new ServerSentEventParser(WebSocketConnection.this), deferredInput);
 
         @Override
         public void onMessage(byte[] bytes, int start, int end) {
-            WebSocketConnection.this.onMessage(bytes, start, end);
+            if (!deferredInput.hasTasks()) {
+                WebSocketConnection.this.onMessage(bytes, start, end);
+                return;
+            }
+            byte[] message = Arrays.copyOfRange(bytes, start, end);
+            deferredInput.addTask(() -> {
+                WebSocketConnection.this.onMessage(message, 0, message.length);
+                releaseMessages();
+            });
         }
 
         @Override

@@ -16,13 +16,15 @@ import org.junit.jupiter.api.Test;
 
 class FrameDecompressorTest {
     private final List<String> contents = new ArrayList<>();
-    private final FrameDecompressor decompressor = new FrameDecompressor(new ChunkParser() {
-        @Override
-        int parseUnits(byte[] bytes, int start, int end) {
-            contents.add(new String(bytes, start, end - start, UTF_8));
-            return end;
-        }
-    });
+    private final FrameDecompressor decompressor = new FrameDecompressor(
+            new ChunkParser() {
+                @Override
+                int parseUnits(byte[] bytes, int start, int end) {
+                    contents.add(new String(bytes, start, end - start, UTF_8));
+                    return end;
+                }
+            },
+            new DeferredInput(() -> {}));
 
     @Test
     void decodesFramesAtEveryChunkSize() {
@@ -56,7 +58,8 @@ class FrameDecompressorTest {
             ByteBuf frames =
                     Unpooled.copiedBuffer(frame, frame).setByte(random.nextInt(frame.length), random.nextInt());
             try {
-                new FrameDecompressor(new ServerSentEventParser((bytes, start, end) -> {})).parseChunk(frames);
+                new FrameDecompressor(new ServerSentEventParser((bytes, start, end) -> {}), new DeferredInput(() -> {}))
+                        .parseChunk(frames);
             } catch (ZstdException | TooLongFrameException exception) {
                 rejectionCount++;
             }
