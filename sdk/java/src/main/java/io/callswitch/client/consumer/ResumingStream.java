@@ -58,6 +58,7 @@ final class ResumingStream implements MessageConnection.Listener {
     private boolean closed;
     private boolean validatingOffset;
     private boolean resumesAtCursor;
+    private boolean omitsMovable;
     private int validationTimeoutCount;
     private boolean reading = true;
     private boolean readSinceIdleCheck;
@@ -297,6 +298,15 @@ final class ResumingStream implements MessageConnection.Listener {
     public void onFailure(CallswitchException failure) {
         long failureNanos = ready ? System.nanoTime() : attemptStartNanos;
         closeConnection();
+        // Release 0.1.0 does not know that parameter.
+        if (!omitsMovable
+                && failure.getCode().equals("invalid_request")
+                && failure.getProblem().path("detail").asString("").contains("\"movable\" is unknown")) {
+            omitsMovable = true;
+            gateway = null;
+            setTimer(0, this::connect);
+            return;
+        }
         // This consumer's acknowledgment can move the cursor over events that its predecessor acknowledged by call.
         resumesAtCursor = failure.getCode().equals("cursor_conflict")
                 && consumerEpoch > 0
@@ -375,6 +385,7 @@ final class ResumingStream implements MessageConnection.Listener {
         ready = true;
         validatingOffset = false;
         resumesAtCursor = false;
+        omitsMovable = false;
         validationTimeoutCount = 0;
         closeRetainedConnection();
         recordReady();
@@ -452,7 +463,7 @@ final class ResumingStream implements MessageConnection.Listener {
             query.addParam("heartbeat_ms", Long.toString(ReconnectPolicy.SINGLE_URL_HEARTBEAT_MILLIS));
         }
         // With one URL, only the gateway can tell whether that is a load balancer's.
-        if (!options.movable() || !gateways.hasSingleUrl()) {
+        if (!omitsMovable && (!options.movable() || !gateways.hasSingleUrl())) {
             query.addParam("movable", Boolean.toString(options.movable()));
         }
         if (options.usesCompression()) {
