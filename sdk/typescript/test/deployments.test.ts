@@ -1,10 +1,11 @@
 import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
-import { test } from "node:test";
+import { test, type TestContext } from "node:test";
+import { setTimeout } from "node:timers/promises";
 import { runInNewContext } from "node:vm";
-import { ROOT_DIRECTORY, testExpectedFailure } from "@callswitch/testing";
+import { ROOT_DIRECTORY, waitUntil } from "@callswitch/testing";
 import type { CallswitchError } from "../src/index.js";
-import { sendJson, sendProblem, startMockNode, startStream } from "./support/mock-node.js";
+import { type Responder, sendJson, sendProblem, startMockNode, startStream } from "./support/mock-node.js";
 
 test("the manual's getTicketPath fails at a server error, so that the consumer retries it", async () => {
   const manual = readFileSync(`${ROOT_DIRECTORY}docs/applications/typescript-sdk.md`, "utf8");
@@ -27,17 +28,38 @@ test("a deletion that a proxy has repeated is not reported as rejected", async (
   assert.notEqual(outcome, "rejected", "The deletion took effect");
 });
 
-testExpectedFailure(
-  "a consumer with several URLs connects to a gateway of release 0.1.0",
-  { bug: "sdks-10", message: "invalid_request" },
-  async (context) => {
-    const { url } = await startMockNode(context, (response, request) =>
-      request.url.searchParams.has("movable")
-        ? sendProblem(response, 400, "invalid_request", "rejected")
-        : startStream(response, request),
-    );
-    const { client } = await startMockNode(context, () => undefined, { urls: [`${url}/a`, `${url}/b`] });
+test("a consumer with several URLs connects to a gateway of release 0.1.0", async (context) => {
+  const { url } = await startMockNode(context, (response, request) =>
+    request.url.searchParams.has("movable")
+      ? sendProblem(response, 400, "invalid_request", "rejected")
+      : startStream(response, request),
+  );
+  const { client } = await startMockNode(context, () => undefined, { urls: [`${url}/a`, `${url}/b`] });
 
-    await client.consumeEvents(() => undefined).waitUntilReady();
-  },
-);
+  await client.consumeEvents(() => undefined).waitUntilReady();
+});
+
+/** Each response takes 1.3 s, as on a new TLS connection with a round trip of 430 ms. The client has its default timeouts. */
+function startDistantNode(context: TestContext, respond: Responder) {
+  const respondAfterDelay: Responder = (response, request) => setTimeout(1300).then(() => respond(response, request));
+  return startMockNode(context, respondAfterDelay, { attemptTimeoutMs: undefined });
+}
+
+test("once a stream has shown that its only URL is slow, a reconnect and a request each take one attempt", async (context) => {
+  const { client, requests } = await startDistantNode(context, (response, request) => {
+    if (request.url.pathname !== "/v1/events") return sendJson(response);
+    startStream(response, request);
+    response.end();
+  });
+  const requestCounts: number[] = [];
+  const consumer = client.consumeEvents(() => undefined, {
+    onConnected: () => requestCounts.push(requests.length),
+    onRetry: () => undefined,
+  });
+  await waitUntil("the stream has reconnected", () => requestCounts.length >= 2);
+  await consumer.stop();
+  await client.getSubscription("billing");
+
+  assert.equal(requestCounts[1]! - requestCounts[0]!, 1);
+  assert.equal(requests.filter(({ url }) => url.pathname !== "/v1/events").length, 1);
+});

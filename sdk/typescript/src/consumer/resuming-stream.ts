@@ -79,6 +79,8 @@ export class ResumingStream {
   #hasValidatedOffset = false;
   /** Whether the cursor is known to be above `receivedOffset`. */
   #resumesAtCursor = false;
+  /** Whether a gateway has refused a request with `movable` since the last `ready` message. */
+  #omitsMovable = false;
   #requestTimeMs = 0;
   /** The connection that holds the partition while the gateway validates a loaded offset for the next one. */
   #retainedAttempt: AttemptController | undefined;
@@ -127,6 +129,11 @@ export class ResumingStream {
       this.sink.onConnectionEnded();
       if (stopSignal.aborted) return;
       if (!failure) continue;
+      // Release 0.1.0 does not know `movable`, and its tickets do not allow it.
+      if (this.#sendsMovable && (failure.status === 400 || failure.status === 401)) {
+        this.#omitsMovable = true;
+        continue;
+      }
       // This consumer's acknowledgment can move the cursor over events that its predecessor acknowledged by call.
       if (failure.code === "cursor_conflict" && this.#hasValidatedOffset && !this.#resumesAtCursor) {
         this.#resumesAtCursor = true;
@@ -162,6 +169,10 @@ export class ResumingStream {
     this.#retainedAttempt = undefined;
   }
 
+  get #sendsMovable(): boolean {
+    return !this.source.gateways.hasSingleUrl && !this.#omitsMovable;
+  }
+
   #isShortAttempt(): boolean {
     return this.#usesShortTimeouts && this.#failureCount > 0 && this.#failureCount <= SHORT_ATTEMPT_COUNT;
   }
@@ -174,10 +185,13 @@ export class ResumingStream {
       this.#timeoutMs * (this.#hasValidatedOffset ? 1 : 2 ** Math.min(this.#openTimeoutCount, MAX_TIMEOUT_DOUBLINGS));
     const reconnectTimeoutMs = this.#isShortAttempt() ? SHORT_ATTEMPT_TIMEOUT_MS : openTimeoutMs;
     const path = await attempt.runWithTimeout(this.#timeoutMs, () => this.source.getPath());
+    const { gateways } = this.source;
+    const minTimeoutMs = this.#usesShortTimeouts ? gateways.minAttemptTimeoutMs : 0;
     const readMessages = await attempt.runWithTimeout(
-      this.#failureCount === 0 ? idleTimeoutMs : reconnectTimeoutMs,
+      Math.max(this.#failureCount === 0 ? idleTimeoutMs : reconnectTimeoutMs, minTimeoutMs),
       () => this.#openConnection(url + path, attempt.signal),
     );
+    gateways.reportLatency(performance.now() - this.#requestTimeMs);
     for (;;) {
       // The timeout runs only during a read, so a slow handler does not look like an unresponsive gateway.
       const messages = await attempt.runWithTimeout(idleTimeoutMs, readMessages);
@@ -198,7 +212,7 @@ export class ResumingStream {
       appendQuery(url, {
         after_offset: this.#resumesAtCursor ? undefined : this.receivedOffset,
         heartbeat_ms: this.#usesShortTimeouts ? SINGLE_URL_HEARTBEAT_MS : undefined,
-        movable: this.source.gateways.hasSingleUrl ? undefined : "true",
+        movable: this.#sendsMovable ? "true" : undefined,
         instance_id: instance.id,
         attempt: ++instance.attemptCount,
         partition,
@@ -229,6 +243,7 @@ export class ResumingStream {
         this.#consumerEpoch = message.consumer_epoch;
         this.#failureCount = 0;
         this.assignment.instance.hasConnected = true;
+        this.#omitsMovable = false;
         this.#closeRetainedConnection();
         this.connection = { url, consumerEpoch: message.consumer_epoch, afterOffset: message.after_offset };
         if (this.sink.loadOffset && this.receivedOffset === undefined) return;

@@ -5,6 +5,10 @@
 export const SHORT_ATTEMPT_COUNT = 6;
 export const SHORT_ATTEMPT_TIMEOUT_MS = 400;
 const RESPONSE_WEIGHT = 1 / 8;
+/** A request on a new connection takes up to four round trips: one for TCP, two for TLS 1.2 and its own. */
+const ROUND_TRIPS_PER_ATTEMPT = 5;
+const MAX_DURATION_FACTOR = 1.5;
+const MAX_LINK_TIMEOUT_MS = 5000;
 
 /** Interchangeable nodes. Uses one, chosen at random, until it fails. */
 export class Endpoints {
@@ -12,6 +16,9 @@ export class Endpoints {
   #index: number;
   /** The moving average of the fraction of responses that took over half of a short attempt's timeout. */
   #slowResponseFraction = 0;
+  /** An upper bound of the round-trip time. One fast response lowers it at once, so a slow node raises it little. */
+  #roundTripMs: number | undefined;
+  #maxDurationMs = 0;
 
   constructor(urls: readonly string[]) {
     if (urls.length === 0 || !urls.every((url) => /^https?:\/\/[^/]/.test(url))) {
@@ -34,6 +41,16 @@ export class Endpoints {
     return this.hasSingleUrl && this.#slowResponseFraction < 0.5;
   }
 
+  /**
+   * The time that the link to a single URL needs for a request on a new connection. A timeout closes its connection, so
+   * shorter attempts would all fail. The slowest response so far bounds it, because the first one included a handshake.
+   */
+  get minAttemptTimeoutMs(): number {
+    if (!this.hasSingleUrl) return 0;
+    const estimateMs = ROUND_TRIPS_PER_ATTEMPT * (this.#roundTripMs ?? 0);
+    return Math.min(estimateMs, MAX_DURATION_FACTOR * this.#maxDurationMs, MAX_LINK_TIMEOUT_MS);
+  }
+
   /** Returns `suggestedUrl` only if it is configured, because the token must go nowhere else. Otherwise avoids `previousUrl`. */
   selectReplacement(previousUrl: string, suggestedUrl: string): string {
     const otherUrls = this.urls.filter((url) => url !== previousUrl);
@@ -41,7 +58,15 @@ export class Endpoints {
     return otherUrls[Math.floor(Math.random() * otherUrls.length)] ?? previousUrl;
   }
 
+  /** Records the time until a node's response to a request or a stream. */
+  reportLatency(durationMs: number): void {
+    const previousMs = this.#roundTripMs ?? durationMs;
+    this.#roundTripMs = Math.min(durationMs, previousMs + RESPONSE_WEIGHT * (durationMs - previousMs));
+    this.#maxDurationMs = Math.max(this.#maxDurationMs, durationMs);
+  }
+
   reportSuccess(durationMs: number): void {
+    this.reportLatency(durationMs);
     const sample = durationMs > SHORT_ATTEMPT_TIMEOUT_MS / 2 ? 1 : 0;
     this.#slowResponseFraction += RESPONSE_WEIGHT * (sample - this.#slowResponseFraction);
   }

@@ -58,7 +58,9 @@ export async function sendWithRetries<T>(
     const isShort = usesDefaultTimeout && attemptCount <= SHORT_ATTEMPT_COUNT && endpoints.allowsShortAttempts;
     const startMs = performance.now();
     try {
-      const timeoutMs = Math.min(isShort ? SHORT_ATTEMPT_TIMEOUT_MS : attemptTimeoutMs, getRemainingMs());
+      const minTimeoutMs = usesDefaultTimeout ? endpoints.minAttemptTimeoutMs : 0;
+      const fullTimeoutMs = Math.max(isShort ? SHORT_ATTEMPT_TIMEOUT_MS : attemptTimeoutMs, minTimeoutMs);
+      const timeoutMs = Math.min(fullTimeoutMs, getRemainingMs());
       const result = await attempt.runWithTimeout(timeoutMs, () => sendAttempt(url, attempt.signal));
       if (usesDefaultTimeout) endpoints.reportSuccess(performance.now() - startMs);
       return result;
