@@ -6,5 +6,6 @@
 - **Fix:** a timer or hangup whose time precedes the owner's uninterrupted service by over 300 ms waits until that service has lasted 3 s. Nothing reports what a client still holds, so a later retry is still overtaken.
 - **Cost:** such timers fire 3 s later.
 - **Test:** `BillingScenariosTest.waitsForRetriedSignalOfManualTrunkAfterOutage`.
-- **Second fix:** a retry that a release has overtaken by over 1 s gets 409 instead of 200 (`ShardKnownIssuesTest.rejectsPostedSignalThatReleaseOvertook`). A closer one is an ordinary race, for which existing clients expect 200.
-- **Open:** a signal from the last second before its leg's release gets success and no event. `ShardKnownIssuesTest.savesOrRejectsPostedSignalFromLastSecondBeforeRelease` is an expected failure.
+- **Second fix:** a retry that a release has overtaken by over 1 s gets 409 instead of 200 (`ShardKnownIssuesTest.rejectsPostedSignalThatReleaseOvertook`).
+- **Third fix:** a signal from the last second before the release still got 200 and no event, and now gets 409 too (`savesOrRejectsPostedSignalFromLastSecondBeforeRelease`).
+  A `hangup` or `playback_finished` from that second keeps its 200, because the release has emitted that event. The cost is that a client which sets `occurred_at` can get 409 in an ordinary race.

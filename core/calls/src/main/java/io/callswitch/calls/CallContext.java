@@ -25,6 +25,11 @@ public interface CallContext {
         return false;
     }
 
+    /** Returns whether a delayed signal of {@code leg} can be expected soon. */
+    default boolean isReachable(WireLeg leg) {
+        return true;
+    }
+
     /** Returns whether the next signal of {@code leg} is a hangup before {@code timeMicros} that has arrived and waits. */
     default boolean hasPendingHangup(WireLeg leg, long timeMicros) {
         return false;

@@ -159,6 +159,12 @@ final class CallEditor {
         skipSignal(leg, leg.getLastSignalSequence(), LegPatch::markHoldsIncomplete);
     }
 
+    /** Makes an early time in a later signal of {@code legId} count as a delay. No read shows that, so no event describes it. */
+    void markClockVerified(String legId) {
+        WireLeg leg = Calls.requireLeg(call, legId);
+        skipSignal(leg, leg.getLastSignalSequence(), LegPatch::markClockVerified);
+    }
+
     /** {@code stay} may differ from the call's only in fields that no read shows, because no event describes the change. */
     void replaceQueueStay(QueueStay stay) {
         var changes = new CallPatch(call, patch);

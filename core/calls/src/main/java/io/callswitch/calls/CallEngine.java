@@ -94,20 +94,28 @@ public final class CallEngine {
      * @param hasAllDigits false for a leg whose gather must keep running, because its trunk may hold a digit
      */
     public static Transition expireTimers(WireCall call, CallContext context, Predicate<WireLeg> hasAllDigits) {
-        var transition = new TransitionBuilder(context);
-        CallEditor editor = transition.editCall(call);
-        expireGathers(editor, hasAllDigits);
-        expireReleases(editor, context.getNowMicros(), _ -> true, /* includesEnd= */ true);
-        return transition.build();
+        return expireTimersInOrder(call, context, hasAllDigits, _ -> true, /* includesEnd= */ true);
     }
 
     /** Fires the due timers of gathers, and the due ring timers of the legs that match {@code canExpire}. */
     public static Transition expireLegTimers(
             WireCall call, CallContext context, Predicate<WireLeg> hasAllDigits, Predicate<WireLeg> canExpire) {
+        return expireTimersInOrder(call, context, hasAllDigits, canExpire, /* includesEnd= */ false);
+    }
+
+    /** A gather times out after any earlier ring timeout, which may release its leg. */
+    private static Transition expireTimersInOrder(
+            WireCall call,
+            CallContext context,
+            Predicate<WireLeg> hasAllDigits,
+            Predicate<WireLeg> canExpire,
+            boolean includesEnd) {
         var transition = new TransitionBuilder(context);
         CallEditor editor = transition.editCall(call);
-        expireGathers(editor, hasAllDigits);
-        expireReleases(editor, context.getNowMicros(), canExpire, /* includesEnd= */ false);
+        Predicate<WireLeg> canTimeOut = hasAllDigits.and(leg -> !EndTime.mayEndBeforeGatherTimeout(call, leg, context));
+        expireGathers(editor, canTimeOut.and(leg -> !hasRingDeadlineBefore(call, leg.getGatherDeadlineMicros())));
+        expireReleases(editor, context.getNowMicros(), canExpire, includesEnd);
+        expireGathers(editor, canTimeOut);
         return transition.build();
     }
 
@@ -131,6 +139,10 @@ public final class CallEngine {
             editor.setReleaseCause(new EndTime(call.getEndDeadlineMicros(), false));
             Hangups.releaseLegs(editor, _ -> true, HangupCause.RECOVERY_ON_TIMER_EXPIRY, Reason.MAX_DURATION);
         }
+    }
+
+    static boolean hasRingDeadlineBefore(WireCall call, long timeMicros) {
+        return call.getLegs().stream().anyMatch(leg -> isDue(leg.getRingDeadlineMicros(), timeMicros - 1));
     }
 
     private static void expireGathers(CallEditor editor, Predicate<WireLeg> hasAllDigits) {

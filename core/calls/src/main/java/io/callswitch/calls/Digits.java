@@ -108,6 +108,15 @@ public final class Digits {
         return masked ? MASK : text;
     }
 
+    /** Returns whether the time at which the owner applies {@code signal}, or a later one of {@code leg}, can change its masking or its gather. */
+    static boolean dependsOnReceiptTime(WireLeg leg, Signal signal, InputTime time) {
+        return time.clusterMicros() == 0
+                && (signal.getOccurredAtMicros() == 0
+                        || leg.isMasked()
+                        || leg.getUnmaskedAtMicros() != 0
+                        || leg.getMaskingEndedAtMicros() != 0);
+    }
+
     /** Returns whether a digit belongs to the current gather or masking of {@code leg}. */
     static boolean isCounted(WireLeg leg, InputTime time) {
         return (leg.hasGather() || leg.hasMasking()) && !precedesUnmasking(leg, time) && !precedesGather(leg, time);
@@ -125,9 +134,9 @@ public final class Digits {
                         != leg.getClockCorrectionMicros();
     }
 
-    /** The manual trunk sends no progress reports, and an assumption does not suffice for a {@code sensitive} gather. */
+    /** The manual trunk sends no progress reports, and a slow clock is assumed neither for a {@code sensitive} gather nor against evidence. */
     private static boolean hasAppliedEarlierKeys(CallEditor editor, WireLeg leg, boolean sensitive) {
-        return !(sensitive && leg.hasTrunk(Trunks.MANUAL))
+        return !((sensitive || leg.hasVerifiedClock()) && leg.hasTrunk(Trunks.MANUAL))
                 && !editor.mayLackSignals(leg, editor.getNowMicros() - EndTime.MAX_UNCONFIRMED_MICROS);
     }
 
@@ -207,8 +216,14 @@ public final class Digits {
                                 : Reason.INTER_DIGIT_TIMEOUT));
     }
 
-    static void finishGather(CallEditor editor, WireLeg leg, Reason reason) {
-        editor.emitEvent(createClosingEvent(leg, reason));
+    /** A timeout before {@code end} has not fired if it waited for the signal or timer that ends {@code leg}. */
+    static void finishGatherAtHangup(CallEditor editor, WireLeg leg, EndTime end) {
+        long timeoutMicros = getTimeoutMicros(leg.getGather());
+        if (!end.estimated() && timeoutMicros < Math.min(end.micros(), editor.getNowMicros())) {
+            expireGather(editor, leg);
+        } else {
+            editor.emitEvent(createClosingEvent(leg, Reason.HANGUP));
+        }
     }
 
     private static EventDraft createClosingEvent(WireLeg leg, Reason reason) {

@@ -39,6 +39,18 @@ public record EndTime(long micros, boolean estimated) {
                         call.listParties(), leg -> context.mayLackSignals(leg, subtractTolerance(leg, deadlineMicros)));
     }
 
+    /** Returns whether the undelivered hangup of a reachable party could release {@code leg} before the deadline of its gather. */
+    public static boolean mayEndBeforeGatherTimeout(WireCall call, WireLeg leg, CallContext context) {
+        String legId = leg.getLegId();
+        long deadlineMicros = leg.getGatherDeadlineMicros();
+        return Releases.isReleasable(call, leg)
+                && call.getLegs().stream()
+                        .anyMatch(peer -> peer.isParty()
+                                && !peer.hasId(legId)
+                                && context.mayLackSignals(peer, subtractTolerance(peer, deadlineMicros))
+                                && context.isReachable(peer));
+    }
+
     /** For the manual trunk, an earlier time could fall before a handoff and count as part of an outage. */
     static long subtractTolerance(WireLeg leg, long timeMicros) {
         return leg.hasTrunk(Trunks.MANUAL) ? timeMicros : timeMicros - MAX_UNCONFIRMED_MICROS;

@@ -41,7 +41,7 @@ final class Hangups {
     /** Closes the gather and playbacks of {@code leg}, and returns its hangup event for the caller to emit. */
     static EventDraft prepareHangup(CallEditor editor, WireLeg leg, Ending ending, Reason reason) {
         if (leg.hasGather()) {
-            Digits.finishGather(editor, leg, Reason.HANGUP);
+            Digits.finishGatherAtHangup(editor, leg, ending.time());
         }
         Playbacks.finishPlaybacks(editor, leg.getLegId(), Reason.HANGUP);
         boolean released = ending.initiator() != Initiator.PHONE;

@@ -1,5 +1,6 @@
 package io.callswitch.calls;
 
+import io.callswitch.protocol.Trunks;
 import io.callswitch.protocol.proto.Leg;
 import io.callswitch.protocol.proto.QueueStay;
 import io.callswitch.protocol.proto.Signal;
@@ -9,6 +10,8 @@ import io.callswitch.protocol.proto.Signal;
  * counts from its own time in the bill. It changes only fields that no read shows, because gateways never learn of it.
  */
 final class LateSignals {
+    private static final long MAX_VERIFIED_CLOCK_ERROR_MICROS = 500_000;
+
     private LateSignals() {}
 
     /** Returns whether {@code signal}, which occurred at {@code timeMicros}, precedes the last change of the state of {@code leg}. */
@@ -29,7 +32,17 @@ final class LateSignals {
     static boolean mayBePrompt(WireLeg leg, Signal signal, long timeMicros, CallContext context) {
         Signal.Type applicableType = leg.getState() == Leg.State.HELD ? Signal.Type.UNHOLD : Signal.Type.HOLD;
         return signal.getType() == applicableType
+                && !leg.hasVerifiedClock()
                 && !context.mayHaveOvertaken(leg, timeMicros, getLastChangeMicros(leg, signal, context));
+    }
+
+    /** Returns whether {@code signal} shows that the clock of a leg on the manual trunk, which reports no delays, is not slow. */
+    static boolean verifiesClock(WireLeg leg, Signal signal, long nowMicros) {
+        return signal.getClusterTimeMicros() == 0
+                && signal.getType() != Signal.Type.HANGUP
+                && Math.abs(nowMicros - signal.getOccurredAtMicros()) <= MAX_VERIFIED_CLOCK_ERROR_MICROS
+                && !leg.hasVerifiedClock()
+                && leg.hasTrunk(Trunks.MANUAL);
     }
 
     private static long getLastChangeMicros(WireLeg leg, Signal signal, CallContext context) {

@@ -103,6 +103,10 @@ record LegPatch(WireLeg leg, WireEditor editor) {
         editor.setVarint(Leg.CLOCK_UNRELIABLE_FIELD_NUMBER, 1);
     }
 
+    void markClockVerified() {
+        editor.setVarint(Leg.CLOCK_VERIFIED_FIELD_NUMBER, 1);
+    }
+
     void finishLeg() {
         editor.finishElement();
     }

@@ -32,12 +32,17 @@ final class ReleasedLegs {
             if (released.getString(ReleasedLeg.LEG_ID_FIELD_NUMBER).equals(signal.getLegId())
                     && signal.getSignalSequence() > released.getLong(ReleasedLeg.LAST_SIGNAL_SEQUENCE_FIELD_NUMBER)) {
                 long raceStartMicros = released.getLong(ReleasedLeg.RELEASED_AT_MICROS_FIELD_NUMBER)
-                        - SignalTime.MAX_CLOCK_SKEW_MICROS;
+                        - (isReplacedByRelease(signal) ? SignalTime.MAX_CLOCK_SKEW_MICROS : 0);
                 return new SignalResult.Discarded(
                         signal.getOccurredAtMicros() > 0 && signal.getOccurredAtMicros() < raceStartMicros);
             }
         }
         return new SignalResult.Duplicate();
+    }
+
+    /** Returns whether a release emits the event of {@code signal} itself, so that a race between them loses nothing. */
+    private static boolean isReplacedByRelease(Signal signal) {
+        return signal.getType() == Signal.Type.HANGUP || signal.getType() == Signal.Type.PLAYBACK_FINISHED;
     }
 
     private static List<WireMessage> listRecords(WireCall call) {

@@ -14,7 +14,7 @@ public sealed interface SignalResult {
     /**
      * The leg was released before this signal arrived, so it is not saved.
      *
-     * @param precedesRelease whether its time precedes the release by more than a race or the skew of a clock explains
+     * @param precedesRelease whether its time precedes the release; for a hangup or the end of a playback, by more than a race explains
      */
     record Discarded(boolean precedesRelease) implements SignalResult {}
 

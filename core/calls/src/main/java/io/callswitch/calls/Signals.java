@@ -34,20 +34,21 @@ final class Signals {
         if (Digits.needsWithheldDigit(leg, signal, inputTime)) {
             return new SignalResult.DigitWithheld();
         }
-        if (leg.hasGather() && Digits.isAfterTimeout(leg, inputTime) && !Digits.outlastsCall(call, leg)) {
-            Digits.expireGather(editor, leg);
-            leg = Calls.requireLeg(editor.getCall(), signal.getLegId());
-        }
-        boolean keyAfterEnd = signal.getType() == Signal.Type.DTMF
-                && leg.hasGather()
-                && CallEngine.isDue(call.getEndDeadlineMicros(), inputTime.resolveMicros(leg));
-        if (signal.getType() == Signal.Type.HANGUP || keyAfterEnd) {
+        boolean afterTimeout =
+                leg.hasGather() && Digits.isAfterTimeout(leg, inputTime) && !Digits.outlastsCall(call, leg);
+        boolean changesGather = afterTimeout || (leg.hasGather() && signal.getType() == Signal.Type.DTMF);
+        if (signal.getType() == Signal.Type.HANGUP
+                || (changesGather && mayFollowRelease(call, leg, signal, inputTime))) {
             requireEarlierSignals(transition, call, signal.getLegId(), timeMicros);
             expireEarlierTimers(editor, signal.getLegId(), timeMicros, context);
             leg = editor.getCall().findLeg(signal.getLegId());
             if (leg == null) {
                 return new SignalResult.Applied(transition.build());
             }
+        }
+        if (afterTimeout) {
+            Digits.expireGather(editor, leg);
+            leg = Calls.requireLeg(editor.getCall(), signal.getLegId());
         }
         boolean precedesCommand = LateSignals.isOvertaken(leg, signal, timeMicros, context);
         if (precedesCommand && !LateSignals.mayBePrompt(leg, signal, timeMicros, context)) {
@@ -70,6 +71,9 @@ final class Signals {
         } else if (signal.getType() == Signal.Type.DTMF && Digits.isCounted(leg, inputTime)) {
             Digits.finishGatherIfComplete(editor, signal.getLegId(), signal.getDigit(), inputTime);
         }
+        if (context.canWriteFormat3() && LateSignals.verifiesClock(leg, signal, context.getNowMicros())) {
+            editor.markClockVerified(signal.getLegId());
+        }
         return new SignalResult.Applied(transition.build());
     }
 
@@ -81,7 +85,16 @@ final class Signals {
                 : occurredAtMicros;
     }
 
-    /** An earlier hangup or ring timeout of another leg may release the leg {@code legId} before its hangup at {@code timeMicros}. */
+    /** Returns whether {@code signal} must wait for a timer or hangup that may have released {@code leg} before it. */
+    private static boolean mayFollowRelease(WireCall call, WireLeg leg, Signal signal, InputTime inputTime) {
+        long timeMicros = inputTime.resolveMicros(leg);
+        boolean releasable =
+                Releases.isReleasable(call, leg) || CallEngine.isDue(leg.getRingDeadlineMicros(), timeMicros);
+        return CallEngine.isDue(call.getEndDeadlineMicros(), timeMicros)
+                || (releasable && !Digits.dependsOnReceiptTime(leg, signal, inputTime));
+    }
+
+    /** An earlier hangup or ring timeout of another leg may release the leg {@code legId} before its signal at {@code timeMicros}. */
     private static void requireEarlierSignals(
             TransitionBuilder transition, WireCall call, String legId, long timeMicros) {
         for (WireLeg other : call.getLegs()) {
@@ -92,7 +105,7 @@ final class Signals {
     }
 
     /**
-     * Fires the delayed timers that precede the hangup of {@code legId} at {@code timeMicros}. Another leg that may have answered
+     * Fires the delayed timers that precede the signal of {@code legId} at {@code timeMicros}. Another leg that may have answered
      * keeps ringing, unless the whole call has expired.
      */
     private static void expireEarlierTimers(CallEditor editor, String legId, long timeMicros, CallContext context) {

@@ -9,7 +9,7 @@ import io.callswitch.protocol.wire.WireReader;
 
 /** An encoded {@link Leg}. */
 public final class WireLeg extends WireMessage {
-    static final int LAST_FIELD = Leg.CLOCK_UNRELIABLE_FIELD_NUMBER;
+    static final int LAST_FIELD = Leg.CLOCK_VERIFIED_FIELD_NUMBER;
 
     WireLeg(byte[] bytes, int fieldOffset) {
         super(bytes, fieldOffset, LAST_FIELD);
@@ -150,6 +150,11 @@ public final class WireLeg extends WireMessage {
 
     boolean hasUnreliableClock() {
         return hasField(Leg.CLOCK_UNRELIABLE_FIELD_NUMBER);
+    }
+
+    /** Returns whether a signal has shown that the trunk's clock is not slow, and none that it is wrong. */
+    boolean hasVerifiedClock() {
+        return hasField(Leg.CLOCK_VERIFIED_FIELD_NUMBER) && !hasUnreliableClock() && getClockCorrectionMicros() == 0;
     }
 
     long getClockCorrectionMicros() {

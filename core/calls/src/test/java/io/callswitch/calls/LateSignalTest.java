@@ -131,6 +131,19 @@ class LateSignalTest extends CallFixture {
     }
 
     @Test
+    void keepsUnholdCommandAfterDelayedHoldOfVerifiedClock() {
+        assertThat(isHeldAfterDelayedManualHold(/* datesAnswer= */ true)).isFalse();
+    }
+
+    @Test
+    @ExpectedFailure(bug = "clocks-5", message = "held after the unhold command")
+    void keepsUnholdCommandAfterDelayedHoldOfUnverifiedClock() {
+        assertThat(isHeldAfterDelayedManualHold(/* datesAnswer= */ false))
+                .as("held after the unhold command")
+                .isFalse();
+    }
+
+    @Test
     void releasesLastPartyAtLaterDeparture() {
         String first = createCaller();
         String second = answerLeg(dialAgent(first, "a"));
@@ -310,6 +323,22 @@ class LateSignalTest extends CallFixture {
         listLiveLegs().forEach(legId -> sendSignal(legId, "'hangup'"));
 
         assertThat(node.findValues("leg.hangup", "/data/estimated")).containsExactly("true");
+    }
+
+    private boolean isHeldAfterDelayedManualHold(boolean datesAnswer) {
+        node.hadOutage = false;
+        String leg = createLeg("'incoming','to':'800','trunk':'manual'");
+        if (datesAnswer) {
+            sendSignalAt(leg, "'answer'", 0);
+        } else {
+            answerLeg(leg);
+        }
+        node.advanceTime(4_000);
+        sendLegCommand(leg, "'hold'");
+        node.advanceTime(1_000);
+        sendLegCommand(leg, "'unhold'");
+        sendSignalAt(leg, "'hold'", -2_000);
+        return isHeld(leg);
     }
 
     private boolean isHeld(String legId) {

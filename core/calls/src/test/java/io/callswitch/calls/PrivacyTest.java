@@ -204,6 +204,24 @@ class PrivacyTest extends CallFixture {
                 .endsWith(expectedDigits);
     }
 
+    @ParameterizedTest
+    @CsvSource({"100,1234", "2000,9123"})
+    void ignoresKeyBeforePlainGatherOnceManualClockIsVerified(int answerLagMillis, String expectedDigits) {
+        node.expectsLateSignals = true;
+        String leg = createLeg("'incoming','to':'800','trunk':'manual'");
+        node.advanceTime(5000);
+        sendSignalAt(leg, "'answer'", -answerLagMillis);
+        node.advanceTime(5000);
+        sendLegCommand(leg, "'gather','max_digits':4");
+        sendSignalAt(leg, "'dtmf','digit':'9'", -2000);
+        for (char key : "1234".toCharArray()) {
+            node.advanceTime(200);
+            sendSignalAt(leg, "'dtmf','digit':'" + key + "'", -answerLagMillis);
+        }
+
+        assertThat(node.findValues("gather.finished", "/data/digits")).containsExactly(expectedDigits);
+    }
+
     @Test
     @ExpectedFailure(bug = "J16", message = "9123")
     void ignoresKeyOfManualTrunkThatPrecedesPlainGather() {

@@ -152,10 +152,9 @@ final class ReferenceModel {
         nowMillis += millis;
         causeMillis = nowMillis;
         for (ReferenceCall call : calls.values()) {
-            call.legs.stream()
-                    .filter(leg -> Math.min(leg.gatherDeadlineMillis, leg.digitDeadlineMillis)
-                            <= Math.min(nowMillis, call.deadlineMillis))
-                    .forEach(this::finishGather);
+            expireGathers(
+                    call,
+                    call.legs.stream().mapToLong(leg -> leg.ringDeadlineMillis).reduce(nowMillis, Math::min));
             for (long deadlineMillis : call.legs.stream()
                     .map(leg -> leg.ringDeadlineMillis)
                     .sorted()
@@ -170,7 +169,15 @@ final class ReferenceModel {
                 }
             }
             endLegsAt(call.deadlineMillis, call, call.deadlineMillis <= nowMillis ? call.legs : List.of());
+            expireGathers(call, nowMillis);
         }
+    }
+
+    private void expireGathers(ReferenceCall call, long limitMillis) {
+        call.legs.stream()
+                .filter(leg -> Math.min(leg.gatherDeadlineMillis, leg.digitDeadlineMillis)
+                        <= Math.min(limitMillis, call.deadlineMillis))
+                .forEach(this::finishGather);
     }
 
     private boolean changeLegState(ReferenceLeg leg, String action) {

@@ -58,12 +58,20 @@ class ShardKnownIssuesTest {
                 .isEqualTo(ErrorCode.INVALID_STATE);
         assertThat(cluster.sendSignal(digit.setOccurredAtMicros(releaseMicros).build())
                         .awaitError())
-                .as("race with the release")
+                .as("digit that races with the release")
+                .isEqualTo(ErrorCode.INVALID_STATE);
+        assertThat(cluster.sendSignal(digit.clone().setType(Signal.Type.HANGUP).build())
+                        .awaitError())
+                .as("hangup that races with the release")
+                .isNull();
+        assertThat(cluster.sendSignal(digit.setOccurredAtMicros(releaseMicros + SECOND / 10)
+                                .build())
+                        .awaitError())
+                .as("digit after the release")
                 .isNull();
     }
 
     @Test
-    @ExpectedFailure(bug = "signals-5", message = "events of the confirmed signal")
     void savesOrRejectsPostedSignalFromLastSecondBeforeRelease() {
         TestCluster.NODE_IDS.forEach(id -> cluster.getNode(id).formats.raiseActiveFormat(3));
         cluster.runFor(5 * SECOND);
@@ -110,7 +118,6 @@ class ShardKnownIssuesTest {
     }
 
     @Test
-    @ExpectedFailure(bug = "clocks-5", message = "unholds after the hold command")
     void keepsHoldCommandAfterDelayedPostedUnhold() {
         cluster.runFor(5 * SECOND);
         runCommand(cluster.createCommand(Command.Type.ANSWER).setLegId(call.getLegId()));
@@ -131,6 +138,27 @@ class ShardKnownIssuesTest {
         assertThat(cluster.feed.getEvents(EventType.LEG_UNHELD))
                 .as("unholds after the hold command")
                 .isEmpty();
+    }
+
+    @Test
+    void appliesPostedUnholdWithSlowClockAfterRedundantHold() {
+        cluster.runFor(5 * SECOND);
+        runCommand(cluster.createCommand(Command.Type.ANSWER).setLegId(call.getLegId()));
+        cluster.runFor(4 * SECOND);
+        runCommand(cluster.createCommand(Command.Type.HOLD).setLegId(call.getLegId()));
+        for (int sequence = 1; sequence <= 2; sequence++) {
+            cluster.sendSignal(
+                            TestCluster.createSignal(
+                                            call, sequence, sequence == 1 ? Signal.Type.HOLD : Signal.Type.UNHOLD)
+                                    .toBuilder()
+                                    .setOccurredAtMicros(
+                                            cluster.getMachine(GATEWAY).getWallMicros() - 3 * SECOND)
+                                    .build())
+                    .awaitValue();
+            cluster.runFor(SECOND);
+        }
+
+        assertThat(cluster.feed.getEvents(EventType.LEG_UNHELD)).hasSize(1);
     }
 
     @Test

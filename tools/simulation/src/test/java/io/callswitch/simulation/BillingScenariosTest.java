@@ -287,6 +287,46 @@ class BillingScenariosTest {
                 .containsExactly(reachable ? tuple(Reason.PEER_HANGUP, false) : tuple(Reason.RING_TIMEOUT, true));
     }
 
+    @ParameterizedTest
+    @CsvSource({"true, true, HANGUP", "false, true, HANGUP", "true, false, MAX_DIGITS", "false, false, TIMEOUT"})
+    void ordersGatherAfterDelayedSignalOfPeer(boolean typesKey, boolean hangsUp, Reason expectedReason) {
+        CommandResult caller = originateCall("100", "");
+        CommandResult agent = scenario.sendCommand(caller.getCallId(), "{'type':'dial','to':'200'}");
+        runSeconds(1);
+        scenario.sendCommand(
+                caller.getCallId(),
+                "{'type':'gather','max_digits':1,'timeout_ms':2500,'leg_id':'" + agent.getLegId() + "'}");
+        MessageInterceptor interceptor = dropSignals(caller);
+        sendSignal(caller, Signal.newBuilder().setType(hangsUp ? Signal.Type.HANGUP : Signal.Type.HOLD));
+        runSeconds(2.03);
+        if (typesKey) {
+            typeDigit(agent, "1");
+        }
+        runSeconds(1.5);
+        scenario.simulation.getNetwork().removeInterceptor(interceptor);
+        runSeconds(2);
+
+        assertThat(scenario.getEvents(EventType.GATHER_FINISHED))
+                .extracting(Event::getReason)
+                .containsExactly(expectedReason);
+    }
+
+    @Test
+    void timesOutGatherWhileTrunkOfPeerIsUnreachable() {
+        CommandResult caller = originateCall("100", "");
+        CommandResult agent = scenario.sendCommand(caller.getCallId(), "{'type':'dial','to':'1','trunk':'manual'}");
+        runSeconds(1);
+        scenario.simulation.getNetwork().isolate(TRUNK_ID);
+        scenario.sendCommand(
+                caller.getCallId(),
+                "{'type':'gather','max_digits':1,'timeout_ms':2000,'leg_id':'" + agent.getLegId() + "'}");
+        runSeconds(4.5);
+
+        assertThat(scenario.getEvents(EventType.GATHER_FINISHED))
+                .extracting(Event::getReason)
+                .containsExactly(Reason.TIMEOUT);
+    }
+
     @Test
     void billsSameTimesAfterOutageOfMajority() {
         CommandResult first = originateCall("talk-5000", "");

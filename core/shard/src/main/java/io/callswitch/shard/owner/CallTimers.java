@@ -126,9 +126,13 @@ final class CallTimers {
         Transition transition =
                 endUnconfirmed ? Transition.EMPTY : CallEngine.expireTimers(call, proposer, liveness::hasAllDigits);
         boolean waitsForPeer =
-                EndTime.listUnconfirmedPeers(call, proposer).stream().anyMatch(releaseWaits::isReachable);
+                EndTime.listUnconfirmedPeers(call, proposer).stream().anyMatch(proposer::isReachable);
         boolean releaseUnconfirmed = endUnconfirmed || waitsForPeer || isUnconfirmed(transition);
-        if (polling && (releaseUnconfirmed || !streamDueGathers(call, nowMicros).allMatch(liveness::hasAllDigits))) {
+        if (polling
+                && (releaseUnconfirmed
+                        || streamDueGathers(call, nowMicros)
+                                .anyMatch(leg -> !liveness.hasAllDigits(leg)
+                                        || EndTime.mayEndBeforeGatherTimeout(call, leg, proposer)))) {
             releaseWaits.requestReports(call, List.of());
             updateDeadline(
                     call.getNumber(), node.getWallMicros() + node.settings().resendMicros());

@@ -9,6 +9,7 @@ import io.callswitch.calls.WireLeg;
 import io.callswitch.protocol.CallIds;
 import io.callswitch.protocol.ErrorCode;
 import io.callswitch.protocol.Problem;
+import io.callswitch.protocol.Trunks;
 import io.callswitch.protocol.recovery.CounterRange;
 import io.callswitch.protocol.recovery.Generation;
 import io.callswitch.protocol.wire.WireWriter;
@@ -105,6 +106,11 @@ final class Proposer implements CallContext {
     @Override
     public boolean mayHaveOvertaken(WireLeg leg, long signalMicros, long commandMicros) {
         return signalProgress.mayHaveOvertaken(leg, signalMicros, commandMicros);
+    }
+
+    @Override
+    public boolean isReachable(WireLeg leg) {
+        return leg.hasTrunk(Trunks.MANUAL) || node.trunks().isReachable(leg.getTrunk());
     }
 
     @Override

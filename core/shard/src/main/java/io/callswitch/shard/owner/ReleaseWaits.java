@@ -103,7 +103,8 @@ final class ReleaseWaits {
     boolean waitForSignals(WireCall call, List<WireLeg> unconfirmedLegs, ShardRequest request, Task task) {
         // A returning trunk's signal can arrive through another node before this node has a message from that trunk.
         if (unconfirmedLegs.isEmpty()
-                || unconfirmedLegs.stream().noneMatch(leg -> isReachable(leg) || leg.hasTrunk(request.getTrunk()))) {
+                || unconfirmedLegs.stream()
+                        .noneMatch(leg -> proposer.isReachable(leg) || leg.hasTrunk(request.getTrunk()))) {
             return false;
         }
         Wait wait = waitsByCallId.computeIfAbsent(call.getCallId(), _ -> new Wait());
@@ -148,10 +149,6 @@ final class ReleaseWaits {
                     "Trunk " + leg.getTrunk() + " has not received the earlier digits of leg " + leg.getLegId() + "."));
         }
         return true;
-    }
-
-    boolean isReachable(WireLeg leg) {
-        return leg.hasTrunk(Trunks.MANUAL) || node.trunks().isReachable(leg.getTrunk());
     }
 
     /**

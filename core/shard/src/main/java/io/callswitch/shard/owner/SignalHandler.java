@@ -8,6 +8,7 @@ import io.callswitch.calls.WireLeg;
 import io.callswitch.protocol.CallIds;
 import io.callswitch.protocol.ErrorCode;
 import io.callswitch.protocol.Problem;
+import io.callswitch.protocol.Trunks;
 import io.callswitch.protocol.proto.ProgressRequest;
 import io.callswitch.protocol.proto.Signal;
 import io.callswitch.shard.owner.OwnerCounters.Name;
@@ -150,7 +151,10 @@ final class SignalHandler {
                     proposeSignal(task, call, transition);
                 }
             }
-            case SignalResult.Skipped(Transition transition) -> proposeSignal(task, call, transition);
+            case SignalResult.Skipped(Transition transition) -> {
+                recordSkippedSignal(call, signal);
+                proposeSignal(task, call, transition);
+            }
             case SignalResult.Duplicate() -> {
                 node.incrementCounter(Name.REPEATED_SIGNALS);
                 confirmSignal(task);
@@ -205,8 +209,14 @@ final class SignalHandler {
             holdSignal(task, refusal);
             return;
         }
+        boolean followsRelease =
+                !isHangup(task) && transition.changes().getFirst().call().findLeg(signal.getLegId()) == null;
         proposer.proposeTransition(transition);
-        confirmSignal(task);
+        if (followsRelease) {
+            discardSignal(task, /* precedesRelease= */ false);
+        } else {
+            confirmSignal(task);
+        }
         resumeSignals(signal.getLegId(), signal.getSignalSequence() + 1);
     }
 
@@ -223,6 +233,14 @@ final class SignalHandler {
                         leg,
                         CallEngine.resolveSignalMicros(leg, signal, proposer),
                         signal.getType() == Signal.Type.HANGUP);
+    }
+
+    private void recordSkippedSignal(WireCall call, Signal signal) {
+        WireLeg leg = Objects.requireNonNull(call.findLeg(signal.getLegId()));
+        if (leg.hasTrunk(Trunks.MANUAL)) {
+            proposer.getSignalProgress()
+                    .recordSkippedSignal(leg, CallEngine.resolveSignalMicros(leg, signal, proposer));
+        }
     }
 
     private void confirmSignal(RequestTask task) {

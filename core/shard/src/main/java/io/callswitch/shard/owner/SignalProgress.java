@@ -23,10 +23,13 @@ final class SignalProgress {
     private final SwitchContext node;
     private final Map<String, Long> confirmedThroughMicrosByTrunk = new HashMap<>();
 
-    /** Both are in the order of their expiry. */
+    /** All three are in the order of their expiry. */
     private final SequencedMap<String, LegRecord> reportsByLeg = new LinkedHashMap<>();
 
     private final SequencedMap<String, LegRecord> nextSignalsByLeg = new LinkedHashMap<>();
+
+    /** The {@code timeMicros} of each record is the signal's age at its receipt. */
+    private final SequencedMap<String, LegRecord> skippedSignalAgesByLeg = new LinkedHashMap<>();
 
     private long lastTickMicros;
 
@@ -55,6 +58,7 @@ final class SignalProgress {
         lastTickMicros = nowMicros;
         removeExpiredRecords(reportsByLeg, nowMicros);
         removeExpiredRecords(nextSignalsByLeg, nowMicros);
+        removeExpiredRecords(skippedSignalAgesByLeg, nowMicros);
     }
 
     /** A trunk of release 0.2.0 reports no {@code any_signal} age, so the other ages are lower bounds. */
@@ -77,6 +81,14 @@ final class SignalProgress {
         nextSignalsByLeg.putLast(leg.getLegId(), createRecord(leg.getLastSignalSequence() + 1, timeMicros, hangup));
     }
 
+    /** Records that the next signal of {@code leg}, which is dated {@code timeMicros}, has no event. */
+    void recordSkippedSignal(WireLeg leg, long timeMicros) {
+        long ageMicros = node.actionClock().getWallMicros() - timeMicros;
+        LegRecord previous = findRecord(skippedSignalAgesByLeg, leg);
+        long maxAgeMicros = previous == null ? ageMicros : Math.max(ageMicros, previous.timeMicros());
+        skippedSignalAgesByLeg.putLast(leg.getLegId(), createRecord(0, maxAgeMicros, /* hangup= */ false));
+    }
+
     /** Returns the time of the next signal of {@code leg}, or 0 if that has not arrived. */
     long getNextSignalMicros(WireLeg leg) {
         LegRecord next = findNextSignal(leg);
@@ -88,11 +100,11 @@ final class SignalProgress {
         return next != null && next.hangup() && next.timeMicros() < timeMicros;
     }
 
-    /** The manual trunk sends no reports, so only an outage of the owner after {@code signalMicros} shows a delay. */
+    /** The manual trunk sends no reports, so only an outage of the owner after {@code signalMicros} or a client's backlog shows a delay. */
     boolean mayHaveOvertaken(WireLeg leg, long signalMicros, long commandMicros) {
         long latestReportMicros = node.actionClock().getWallMicros() - EndTime.MAX_UNCONFIRMED_MICROS;
         return leg.hasTrunk(Trunks.MANUAL)
-                ? precedesService(signalMicros) || findNextSignal(leg) != null
+                ? precedesService(signalMicros) || findNextSignal(leg) != null || followsBacklog(leg, signalMicros)
                 : mayLackSignals(leg, Math.min(commandMicros, latestReportMicros));
     }
 
@@ -125,6 +137,13 @@ final class SignalProgress {
     private @Nullable LegRecord findNextSignal(WireLeg leg) {
         LegRecord next = findRecord(nextSignalsByLeg, leg);
         return next != null && next.signalSequence() == leg.getLastSignalSequence() + 1 ? next : null;
+    }
+
+    /** A slow clock gives all prompt signals the same age, so an older one shows that the client is sending a backlog. */
+    private boolean followsBacklog(WireLeg leg, long signalMicros) {
+        LegRecord skipped = findRecord(skippedSignalAgesByLeg, leg);
+        return skipped != null
+                && skipped.timeMicros() > node.actionClock().getWallMicros() - signalMicros + MIN_OUTAGE_MICROS;
     }
 
     private boolean precedesService(long timeMicros) {
