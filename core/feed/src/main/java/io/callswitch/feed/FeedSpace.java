@@ -101,10 +101,11 @@ final class FeedSpace {
             store.removeThrough(Math.min(limit.getFloorOffset(), storedEndOffset));
             return;
         }
+        long leaderFloorOffset = Math.max(limit.getFloorOffset(), limit.getLocalFloorOffset());
+        store.restoreFloor(leaderFloorOffset);
         if (!isLeader && !budget.isLow()) {
             // The leader commits its own floor. That of another replica may have passed it while the disk was
             // exhausted.
-            long leaderFloorOffset = Math.max(limit.getFloorOffset(), limit.getLocalFloorOffset());
             store.lowerFloor(Math.max(leaderFloorOffset, appliedFloorOffset));
         }
         store.requireEventsAfter(limit.getFloorOffset());

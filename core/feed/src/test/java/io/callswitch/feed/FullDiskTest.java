@@ -131,6 +131,32 @@ class FullDiskTest {
         nodeIds.forEach(cluster::assertRetainedEvents);
     }
 
+    @Test
+    void majorityThatDeletedPastTheCommittedFloorServesAfterARestart() {
+        publishCalls(3000);
+        String leaderId = cluster.getLeaderId();
+        nodeIds.forEach(nodeId -> setFreeBytes(nodeId, RESERVE_BYTES / 8));
+        cluster.simulation.runFor(5_000_000);
+        cluster.view.setValue(ClusterSetting.MAX_EVENT_STORAGE, (long)
+                (cluster.getMetric("gateway-4", "feed_stored_bytes") * 9 / 10));
+        cluster.simulation.runFor(5_000_000);
+        assertThat(cluster.getFeed(leaderId).getFloorOffset()).isZero();
+        nodeIds.forEach(nodeId -> cluster.getMachine(nodeId).crash());
+        nodeIds.forEach(nodeId -> setFreeBytes(nodeId, 100 * RESERVE_BYTES));
+
+        cluster.simulation.getNetwork().isolate(leaderId);
+        cluster.nodes.startNodes();
+        cluster.simulation.runFor(20_000_000);
+
+        assertThat(nodeIds)
+                .filteredOn(nodeId -> !cluster.getFeed(nodeId).isAvailable())
+                .containsExactly(leaderId);
+        cluster.simulation.getNetwork().heal();
+        cluster.runUntil(cluster.getFeed(leaderId)::isAvailable);
+        assertThat(cluster.getFeed(leaderId).getFloorOffset()).isPositive();
+        nodeIds.forEach(cluster::assertRetainedEvents);
+    }
+
     private void setFreeBytes(String nodeId, long freeBytes) {
         SimulatedDisk disk = cluster.getMachine(nodeId).getDisk();
         disk.setTotalBytes(DISK_BYTES);

@@ -21,6 +21,7 @@ final class SegmentDirectory {
     private static final Pattern NAME = Pattern.compile("[0-9]{" + NAME_DIGITS + "}\\.segment");
     private static final String DELETION_MARKER_PREFIX = "deleting-before-";
     private static final Pattern DELETION_MARKER_NAME = Pattern.compile(DELETION_MARKER_PREFIX + "([0-9]{1,18})");
+    private static final String COMPLETION_MARKER_PREFIX = "deleted-before-";
 
     private final Disk disk;
 
@@ -50,8 +51,21 @@ final class SegmentDirectory {
         sync();
         listSegments().stream().filter(offset -> offset < endOffset).forEach(this::deleteSegment);
         checkpoints.deleteFiles(offset -> offset < endOffset);
-        disk.delete(markerPath);
+        forgetDeletions();
+        disk.rename(markerPath, getCompletionMarkerPath(endOffset));
         sync();
+    }
+
+    /** Returns whether the last {@link #deleteBefore}, in this or an earlier process, had {@code endOffset}. */
+    boolean wasDeletedBefore(long endOffset) {
+        return disk.exists(getCompletionMarkerPath(endOffset));
+    }
+
+    /** The change is durable with the next one to the segments. */
+    void forgetDeletions() {
+        disk.listDirectory(PATH).stream()
+                .filter(name -> name.startsWith(COMPLETION_MARKER_PREFIX))
+                .forEach(name -> disk.delete(PATH + "/" + name));
     }
 
     /** Returns the first offset of each segment, ascending. */
@@ -158,6 +172,10 @@ final class SegmentDirectory {
                 return path;
             }
         }
+    }
+
+    private static String getCompletionMarkerPath(long endOffset) {
+        return PATH + "/" + COMPLETION_MARKER_PREFIX + endOffset;
     }
 
     private static String getTemporaryPath(String name) {

@@ -97,6 +97,7 @@ public final class SegmentLog {
                 maxStoredBytes,
                 sizeFloorOffset,
                 getRequiredFloorOffset(),
+                run.getDeletedOffset(),
                 run.getDamageCount(),
                 planner.findDueOffset() > 0);
     }
@@ -317,6 +318,7 @@ public final class SegmentLog {
      *
      * @param sizeFloorOffset the last offset that must expire for the run to fit the size cap
      * @param requiredFloorOffset the lowest retention floor that explains the absence of the events before the run
+     * @param deletedOffset the offset before the run if retention has deleted the events through it, and otherwise 0
      */
     public record Status(
             long lastOffset,
@@ -327,6 +329,7 @@ public final class SegmentLog {
 
             long sizeFloorOffset,
             long requiredFloorOffset,
+            long deletedOffset,
             long damageCount,
             boolean checkpointDue) {}
 }

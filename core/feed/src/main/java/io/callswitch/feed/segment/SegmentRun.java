@@ -31,6 +31,7 @@ final class SegmentRun {
     private long sealedBytes;
     private long damageCount;
     private long floorOffset;
+    private long deletedOffset;
     private long version;
 
     SegmentRun(SegmentDirectory directory, CallCheckpoints checkpoints, FeedSettings settings) {
@@ -68,6 +69,11 @@ final class SegmentRun {
         return floorOffset;
     }
 
+    /** Returns the offset before the run if retention has deleted the events through it, and otherwise 0. */
+    long getDeletedOffset() {
+        return deletedOffset;
+    }
+
     void setFloorOffset(long offset) {
         floorOffset = offset;
     }
@@ -86,6 +92,7 @@ final class SegmentRun {
                 sealedBytes -= segment.getSize();
             }
             directory.deleteBefore(checkpointOffset, checkpoints);
+            deletedOffset = checkpointOffset - 1;
         }
     }
 
@@ -173,6 +180,7 @@ final class SegmentRun {
     /** Makes {@code firstOffset} the start of the run, with a new segment if there is a {@code lineage}. */
     void restartAt(long firstOffset, @Nullable Lineage lineage, LongConsumer removeSegment) {
         getActive().syncAndClose();
+        directory.forgetDeletions();
         if (lineage != null) {
             ActiveSegment.create(directory, firstOffset, lineage).syncAndClose();
         }
@@ -194,6 +202,9 @@ final class SegmentRun {
         sealedByFirstOffset.clear();
         sealedBytes = 0;
         List<Long> firstOffsets = directory.listSegments();
+        deletedOffset = !firstOffsets.isEmpty() && directory.wasDeletedBefore(firstOffsets.getFirst())
+                ? firstOffsets.getFirst() - 1
+                : 0;
         for (int index = 0; index < firstOffsets.size(); index++) {
             long firstOffset = firstOffsets.get(index);
             detachedOffset = index + 1 < firstOffsets.size() ? firstOffsets.get(index + 1) : Long.MAX_VALUE;

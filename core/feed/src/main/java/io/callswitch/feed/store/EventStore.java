@@ -56,7 +56,7 @@ public final class EventStore {
     private final SegmentLog segments;
     private final CopySource copySource;
 
-    private SegmentLog.Status status = new SegmentLog.Status(0, 0, 0, 0, 0, 0, 0, 0, false);
+    private SegmentLog.Status status = new SegmentLog.Status(0, 0, 0, 0, 0, 0, 0, 0, 0, false);
     private boolean opened;
     private long endOffset;
     private long floorOffset;
@@ -231,6 +231,11 @@ public final class EventStore {
                 update(log -> log.removeThrough(offset), () -> {});
             }
         }
+    }
+
+    /** Raises the floor to that under which an earlier process deleted segments, but not above {@code maxOffset}. */
+    public void restoreFloor(long maxOffset) {
+        removeThrough(Math.min(status.deletedOffset(), maxOffset));
     }
 
     /** Forgets the retention floor of a log that was dropped. After a recovery, the next log may have a lower one. */
