@@ -35,6 +35,23 @@ class LowDiskTest {
     }
 
     @Test
+    void refusesToDrainTheOnlySwitchNodeWithDiskSpace() {
+        for (String nodeId : List.of("switch-2", "switch-3")) {
+            var machine = cluster.simulation.getMachine(nodeId);
+            long reserveBytes = (long) machine.getProcess().getMetrics().getValue("disk_reserve_bytes");
+            machine.getDisk().setCapacityBytes(machine.getDisk().getUsedBytes() + reserveBytes * 3 / 4);
+        }
+        cluster.simulation.runFor(3 * SECOND);
+        var admin = cluster.getEntryNode().getController().getAdmin();
+
+        Result<Long> result = cluster.waitForCallback(callback -> admin.drainNode("switch-1", callback));
+
+        assertThat(TestCluster.getErrorCode(result)).isEqualTo(ErrorCode.INVALID_STATE);
+        cluster.<Long>waitForValue(callback -> admin.drainNode("switch-2", callback));
+        traffic.createCall();
+    }
+
+    @Test
     void switchNodeLeadsNoShardWhileItsDiskIsBelowTheReserve() {
         var machine = cluster.simulation.getMachine("switch-1");
         var disk = machine.getDisk();

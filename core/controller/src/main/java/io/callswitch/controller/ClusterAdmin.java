@@ -195,6 +195,12 @@ public final class ClusterAdmin {
                                 "node " + nodeId
                                         + " is the only running, undrained voter of a shard; start or undrain another switch node first");
                     }
+                    if (NodeReports.isLastSwitchWithSpace(nodeId, topology, reports)) {
+                        throw new ProblemException(
+                                refusalCode,
+                                "node " + nodeId
+                                        + " is the only switch node with disk space for new calls; free space on another first");
+                    }
                     return result;
                 },
                 completion,

@@ -295,6 +295,7 @@ public final class Controller implements ClusterView {
                 .setRecoveringShardCount(activity.getRecoveringShardCount())
                 .setConsumerCount(activity.getConsumerCount())
                 .setFeedDiskLow(activity.lacksDiskSpaceForEvents())
+                .setShardDiskLow(activity.lacksDiskSpaceForShards())
                 .setFeedOffset(activity.getFeedOffset())
                 .addAllWarnings(health.getWarnings())
                 .addAllWarnings(recovery.getWarnings())

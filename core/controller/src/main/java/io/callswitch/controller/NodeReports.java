@@ -126,6 +126,19 @@ final class NodeReports {
                         .equals(List.of(nodeId)));
     }
 
+    /** Returns whether other switch nodes are running and undrained, but only this one has disk space for new calls. */
+    static boolean isLastSwitchWithSpace(String nodeId, Topology topology, Map<String, NodeReport> reports) {
+        List<String> servingIds = Topologies.listIds(topology, Role.SWITCH).stream()
+                .filter(id -> reports.containsKey(id) && !Topologies.isDrained(topology, id))
+                .toList();
+        return servingIds.size() > 1
+                && servingIds.stream()
+                        .filter(id -> !reports.getOrDefault(id, NodeReport.getDefaultInstance())
+                                .getShardDiskLow())
+                        .toList()
+                        .equals(List.of(nodeId));
+    }
+
     /** Returns the gateways that accept streams. */
     static List<String> listServingGateways(Topology topology, Map<String, NodeReport> reports) {
         return Topologies.listIds(topology, Role.GATEWAY).stream()

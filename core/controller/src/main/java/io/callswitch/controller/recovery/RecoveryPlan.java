@@ -25,7 +25,8 @@ public record RecoveryPlan(
         long hash = 0;
         for (LostGroup group : groups) {
             hash = 31 * (31 * hash + group.groupId()) + group.cause().getNumber();
-            hash = 31 * hash + group.latestGeneration();
+            // With generation 0, the id equals that of release 0.2.0.
+            hash += 31L * group.latestGeneration();
             if (group.cause() != RecoveryCause.FORCED) {
                 hash = 31 * (31 * hash + group.seedStorageId()) + group.commitIndex();
             }
