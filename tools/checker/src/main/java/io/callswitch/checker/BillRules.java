@@ -2,6 +2,10 @@ package io.callswitch.checker;
 
 import static io.callswitch.checker.BillingClock.TOLERANCE_MICROS;
 
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
 /** Checks one leg's bill against its events, its cause and its phone's record. */
 final class BillRules {
     private static final long MICROS_PER_MILLI = 1_000;
@@ -9,6 +13,16 @@ final class BillRules {
     private final Findings findings;
     private final long createdAtMicros;
     private final BillingClock clock;
+    private final HoldRules holds = new HoldRules();
+
+    /** The signals that have no event because a later command was applied first. */
+    private final List<HoldRules.Change> overtakenHolds = new ArrayList<>(0);
+
+    private long overtakenAnswerMicros;
+    private boolean overtakenAnswerConfirmed;
+    private boolean hasUnconfirmedHold;
+    private boolean hasUnknownSignals;
+    private long holdMillis;
     private long ringingAtMicros;
     private long answeredAtMicros;
     private long endedAtMicros;
@@ -27,6 +41,8 @@ final class BillRules {
     void applyEvent(Event event) {
         long billedMicros = clock.applyEvent(event);
         switch (event.type()) {
+            case "leg.held", "leg.unheld" ->
+                holds.addChange(billedMicros, event.type().equals("leg.held"));
             case "leg.ringing" -> ringingAtMicros = billedMicros;
             case "leg.answered" -> {
                 answeredAtMicros = billedMicros;
@@ -37,20 +53,40 @@ final class BillRules {
         }
     }
 
-    long getLastCommandMicros() {
-        return clock.getLastCommandMicros();
+    BillingClock getClock() {
+        return clock;
     }
 
-    /** Checks the bill in {@code hangup}, after {@link #applyEvent}. {@code hasPeers} is whether its call has other legs. */
-    void checkBill(Event hangup, ReleaseCauses.Cause cause, boolean hasPeers) {
+    /** Notes that the history does not record every signal of the leg. */
+    void permitUnknownSignals() {
+        hasUnknownSignals = true;
+    }
+
+    /** Adds a signal that has no event, before {@link #applyEvent} gets that of a later signal. */
+    void addSkippedSignal(Observation.Signal signal, boolean confirmed) {
+        if (signal.occurredAtMicros() == 0 || signal.occurredAtMicros() >= clock.getLastCommandMicros()) {
+            return;
+        }
+        long billedMicros =
+                Math.max(clock.getLastActivityMicros(), signal.occurredAtMicros() + clock.getCorrectionMicros());
+        if (signal.type().equals("answer") && overtakenAnswerMicros == 0) {
+            overtakenAnswerMicros = billedMicros;
+            overtakenAnswerConfirmed = confirmed;
+        } else if (signal.type().endsWith("hold")) {
+            overtakenHolds.add(new HoldRules.Change(billedMicros, signal.type().equals("hold")));
+            hasUnconfirmedHold |= !confirmed && billedMicros < endedAtMicros;
+        }
+    }
+
+    /** Checks the bill in {@code hangup}, after {@link #applyEvent}. */
+    void checkBill(Event hangup, ReleaseCauses.Cause cause) {
         String legId = hangup.legId();
         Event.Data bill = hangup.data();
         endedAtMicros = Event.toMicros(bill.endedAt());
         estimated = bill.estimated();
+        holdMillis = bill.holdMs();
         boolean released = hangup.signalSequence() == 0;
-        // A peer's undelivered hangup may precede the leg's own, and a hold may have an unknown order with a command.
-        boolean mayBeInexact = hasPeers || clock.getLastCommandMicros() != 0;
-        if (estimated ? !released && !mayBeInexact : cause.estimated()) {
+        if (!estimated && cause.estimated()) {
             findings.report(
                     Rule.BILL_MISMATCH, hangup + " with reason " + bill.reason() + " has estimated " + estimated);
         }
@@ -67,7 +103,7 @@ final class BillRules {
             return;
         }
         if (answeredAtMicros != 0 && answerSignalMicros == 0) {
-            // An answer signal that a command overtook has no event, so checkPhone verifies an earlier time.
+            // An answer signal that a command overtook has no event, so checkSkippedSignals verifies an earlier time.
             answerCommandMicros = answeredAtMicros;
             answeredAtMicros = Math.clamp(
                     Event.toMicros(bill.answeredAt()), Math.min(createdAtMicros, answeredAtMicros), answeredAtMicros);
@@ -77,9 +113,54 @@ final class BillRules {
         } else {
             checkValue(legId, "ended_at", endedAtMicros, clock.getLastActivityMicros());
         }
-        long talkMicros = answeredAtMicros == 0 ? 0 : Math.max(0, endedAtMicros - answeredAtMicros);
         checkValue(legId, "answered_at", Event.toMicros(bill.answeredAt()), answeredAtMicros);
-        checkValue(legId, "talk_ms", bill.talkMs(), talkMicros / MICROS_PER_MILLI);
+        checkValue(legId, "talk_ms", bill.talkMs(), getTalkMicros() / MICROS_PER_MILLI);
+    }
+
+    /** Checks the figures that a signal without an event can change, after {@link #checkBill} and every {@link #addSkippedSignal}. */
+    void checkSkippedSignals(String legId, @Nullable PhoneRecord phone) {
+        if (createdAtMicros == 0) {
+            return;
+        }
+        // A trunk that restarts loses its phones' records, and the confirmations in transit.
+        boolean allRecorded = !hasUnknownSignals && (phone != null || !estimated || hangupSignalMicros != 0);
+        boolean answerSignaled = overtakenAnswerMicros != 0;
+        boolean backdated = answeredAtMicros < answerCommandMicros;
+        boolean mustBeBackdated =
+                overtakenAnswerConfirmed && overtakenAnswerMicros < answerCommandMicros - TOLERANCE_MICROS;
+        if (answerSignaled && (backdated || mustBeBackdated)) {
+            checkValue(legId, "answered_at", answeredAtMicros, overtakenAnswerMicros);
+        } else if (backdated && (allRecorded || (phone != null && phone.answeredAtMicros() == 0))) {
+            checkValue(legId, "answered_at", answeredAtMicros, answerCommandMicros);
+        }
+        checkHolds(legId, allRecorded);
+    }
+
+    private void checkHolds(String legId, boolean allRecorded) {
+        long talkMicros = getTalkMicros();
+        // The phone's own answer may have raced with the command, and then preceded such a hold.
+        boolean holdRacesAnswer = overtakenHolds.stream()
+                .anyMatch(hold -> hold.held()
+                        && hold.timeMicros() < answeredAtMicros
+                        && hold.timeMicros() >= answeredAtMicros - TOLERANCE_MICROS);
+        overtakenHolds.removeIf(hold -> hold.timeMicros() < answeredAtMicros);
+        boolean mayHaveDroppedHolds =
+                estimated && holds.getChangeCount() + overtakenHolds.size() > HoldRules.RETAINED_HOLD_COUNT;
+        boolean mayLackHolds =
+                clock.getLastCommandMicros() != 0 && (!allRecorded || hasUnconfirmedHold || holdRacesAnswer);
+        HoldRules.Total total = holds.sumHolds(overtakenHolds, endedAtMicros);
+        long toleranceMicros =
+                mayHaveDroppedHolds || mayLackHolds ? total.micros() + talkMicros : total.toleranceMicros();
+        checkRange(
+                legId,
+                "hold_ms",
+                holdMillis,
+                Math.clamp(total.micros() - toleranceMicros, 0, talkMicros) / MICROS_PER_MILLI,
+                Math.clamp(total.micros() + toleranceMicros, 0, talkMicros) / MICROS_PER_MILLI);
+    }
+
+    private long getTalkMicros() {
+        return answeredAtMicros == 0 ? 0 : Math.max(0, endedAtMicros - answeredAtMicros);
     }
 
     /** Checks a phone's record, after {@link #checkBill}. */

@@ -26,6 +26,11 @@ final class BillingClock {
         return commandMicros == 0 ? 0 : commandMicros - correctionMicros;
     }
 
+    /** Returns what the bill adds to the {@code occurred_at} of the leg's next signal. */
+    long getCorrectionMicros() {
+        return correctionMicros;
+    }
+
     /** Returns the time at which the bill counts {@code event}, or 0 if it does not count it. */
     long applyEvent(Event event) {
         if (!BILLED_TYPES.contains(event.type())) {

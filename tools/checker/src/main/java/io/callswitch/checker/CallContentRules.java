@@ -45,9 +45,8 @@ final class CallContentRules {
         if (hangupCause != null) {
             call.removeLeg(legId);
         }
-        boolean hasPeers = hangupCause != null && (!call.complete || !call.legIds.isEmpty());
-        legUpdates.add(new LegUpdate(
-                legId, (legs, commandNumber) -> legs.applyEvent(event, commandNumber, hangupCause, hasPeers)));
+        legUpdates.add(
+                new LegUpdate(legId, (legs, commandNumber) -> legs.applyEvent(event, commandNumber, hangupCause)));
     }
 
     private void addLegs(CallModel call, Event event) {

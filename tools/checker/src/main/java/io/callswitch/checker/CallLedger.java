@@ -19,6 +19,7 @@ final class CallLedger {
     private final EventWindow window;
     private final CallContentRules contentRules;
     private final CallResultRules resultRules;
+    private final EstimateRules estimateRules;
     private final IdMap<CallModel> liveCalls = new IdMap<>();
     private final FinishedIds closedCalls;
 
@@ -27,6 +28,7 @@ final class CallLedger {
         this.window = window;
         this.contentRules = contentRules;
         resultRules = new CallResultRules(findings);
+        estimateRules = new EstimateRules(findings);
         closedCalls = new FinishedIds(settings.finishedIdWindow());
     }
 
@@ -44,6 +46,7 @@ final class CallLedger {
             advanceCall(call, event);
             contentRules.applyEvent(call, event);
             resultRules.applyEvent(call, event);
+            estimateRules.applyEvent(call, event);
             if (event.type().equals("call.split")) {
                 splitCall(call, event, subjects);
             } else if (event.type().equals("call.ended")) {

@@ -61,6 +61,13 @@ final class CallModel {
         return hash == recentLegHash || hash == earlierLegHash;
     }
 
+    boolean isWaiting(String legId) {
+        return legId.equals(waitingLegId)
+                && !stayAnswered
+                && activities.keySet().stream()
+                        .anyMatch(activity -> activity.kind().equals(Activity.QUEUE_STAY));
+    }
+
     void removeLeg(String legId) {
         legIds.remove(legId);
         recentLegHash = 0;

@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Checks masking, release, abandonment and queue changes, in the cases that the events alone make certain. */
 final class CallResultRules {
-    private static final String MASK = "X";
+    static final String MASK = "X";
 
     private final Findings findings;
     private final Map<String, Party> parties = new HashMap<>();
@@ -77,24 +77,40 @@ final class CallResultRules {
     }
 
     private void removeParty(CallModel call, Event event) {
-        boolean supervising = ReleaseCauses.isInaudible(getParty(event.legId()).role);
+        Party party = getParty(event.legId());
         parties.remove(event.legId());
+        long endedAtMicros = Event.toMicros(event.data().endedAt());
+        if (party.releaseTime != null
+                && !party.releaseTime.equals(event.time())
+                && endedAtMicros > party.aloneAtMicros) {
+            findings.report(
+                    Rule.LEG_NOT_RELEASED, event + " ends a dialed leg that was left alone at " + party.releaseTime);
+        }
         // A delayed hangup or deadline can precede the answer.
         if (event.legId().equals(call.waitingLegId)
                 && (event.signalSequence() != 0 || !event.data().estimated())
-                && Event.toMicros(event.data().endedAt()) < call.stayAnsweredAtMicros) {
+                && endedAtMicros < call.stayAnsweredAtMicros) {
             call.stayAnswered = false;
         }
         maskings.remove(event.legId());
         boolean talked =
                 event.data().answeredAt() != null && event.data().reason().equals("hangup");
-        if (talked
-                && !supervising
-                && !call.releaseCauses.precedesConnection(event)
-                && call.legIds.size() == 1
-                && (call.stayAnswered || !call.legIds.iterator().next().equals(call.waitingLegId))
-                && getParty(call.legIds.iterator().next()).releasedIfAlone) {
-            call.requiredEndTime = event.time();
+        if (talked && !ReleaseCauses.isInaudible(party.role) && call.legIds.size() == 1) {
+            requireRelease(call, call.legIds.iterator().next(), event);
+        }
+    }
+
+    /** A peer is not alone before the call's creation or last departure, so its own hangup before that time may end it instead. */
+    private void requireRelease(CallModel call, String peerLegId, Event hangup) {
+        Party peer = getParty(peerLegId);
+        if (!peer.releasedIfAlone || call.isWaiting(peerLegId)) {
+            return;
+        }
+        peer.aloneAtMicros = call.releaseCauses.getConnectedThroughMicros();
+        if (Event.toMicros(hangup.data().endedAt()) < peer.aloneAtMicros) {
+            peer.releaseTime = hangup.time();
+        } else {
+            call.requiredEndTime = hangup.time();
         }
     }
 
@@ -148,6 +164,12 @@ final class CallResultRules {
         boolean releasedIfAlone;
         boolean everEnqueued;
         String role = "";
+
+        /** The time of an action that must release the leg, unless the leg ends by {@code aloneAtMicros}. */
+        @Nullable
+        String releaseTime;
+
+        long aloneAtMicros;
     }
 
     private static final class Masking {

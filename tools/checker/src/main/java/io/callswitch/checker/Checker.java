@@ -155,10 +155,11 @@ public final class Checker {
      *
      * @param type the API's name, such as {@code playback_finished}
      * @param occurredAtMicros its {@code occurred_at} since the Unix epoch, or 0 if it has none
+     * @param digit the key of a {@code dtmf} signal, or an empty string
      */
-    public void recordSignal(String legId, long signalSequence, String type, long occurredAtMicros) {
+    public void recordSignal(String legId, long signalSequence, String type, long occurredAtMicros, String digit) {
         SignalTracker.checkType(type);
-        var signal = new Observation.Signal(legId, signalSequence, type, occurredAtMicros);
+        var signal = new Observation.Signal(legId, signalSequence, type, occurredAtMicros, digit);
         submitLegInput(signal, new LegUpdate(legId, (legs, _) -> legs.addSignal(signal)));
     }
 

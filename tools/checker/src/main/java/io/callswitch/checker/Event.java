@@ -55,6 +55,7 @@ record Event(
             @Nullable Instant answeredAt,
             @Nullable Instant endedAt,
             long talkMs,
+            long holdMs,
             boolean estimated,
             @Nullable Instant expiresAt,
             List<RelatedCall> sources,
@@ -73,12 +74,14 @@ record Event(
             int maxDigits,
             @Nullable String terminator,
             @Nullable String digit,
+            String digits,
             @Nullable String text,
             @Nullable String playbackId,
             @Nullable String gatherId,
             @Nullable String recordingId,
             @Nullable String stayId,
-            String role) {
+            String role,
+            String trunk) {
         /** Returns the activity whose id this object has. */
         Activity getActivity() {
             if (playbackId != null) {
@@ -91,7 +94,7 @@ record Event(
                 return new Activity("recording", recordingId);
             }
             if (stayId != null) {
-                return new Activity("queue stay", stayId);
+                return new Activity(Activity.QUEUE_STAY, stayId);
             }
             throw new IllegalArgumentException("expected playback_id, gather_id, recording_id or stay_id");
         }

@@ -96,6 +96,7 @@ record EventParser(JsonReader reader) {
         Instant answeredAt = null;
         Instant endedAt = null;
         long talkMs = 0;
+        long holdMs = 0;
         boolean estimated = false;
         Instant expiresAt = null;
         List<RelatedCall> sources = List.of();
@@ -114,12 +115,14 @@ record EventParser(JsonReader reader) {
         int maxDigits = 0;
         String terminator = null;
         String digit = null;
+        String digits = "";
         String text = null;
         String playbackId = null;
         String gatherId = null;
         String recordingId = null;
         String stayId = null;
         String role = "";
+        String trunk = "";
         reader.beginObject();
         for (String name = reader.readName(); name != null; name = reader.readName()) {
             switch (name) {
@@ -130,6 +133,7 @@ record EventParser(JsonReader reader) {
                 case "answered_at" -> answeredAt = Timestamps.parseInstant(reader.readString());
                 case "ended_at" -> endedAt = Timestamps.parseInstant(reader.readString());
                 case "talk_ms" -> talkMs = reader.readLong();
+                case "hold_ms" -> holdMs = reader.readLong();
                 case "estimated" -> estimated = reader.readBoolean();
                 case "expires_at" -> expiresAt = Timestamps.parseInstant(reader.readString());
                 case "sources" -> sources = readList(this::readRelatedCall);
@@ -148,11 +152,13 @@ record EventParser(JsonReader reader) {
                 case "max_digits" -> maxDigits = Math.clamp(reader.readLong(), Integer.MIN_VALUE, Integer.MAX_VALUE);
                 case "terminator" -> terminator = reader.readString();
                 case "digit" -> digit = reader.readString();
+                case "digits" -> digits = reader.readString();
                 case "text" -> text = reader.readString();
                 case "playback_id" -> playbackId = reader.readString();
                 case "gather_id" -> gatherId = reader.readString();
                 case "recording_id" -> recordingId = reader.readString();
                 case "role" -> role = reader.readSymbol();
+                case "trunk" -> trunk = reader.readSymbol();
                 case "stay_id" -> stayId = reader.readString();
                 default -> reader.skipValue();
             }
@@ -165,6 +171,7 @@ record EventParser(JsonReader reader) {
                 answeredAt,
                 endedAt,
                 talkMs,
+                holdMs,
                 estimated,
                 expiresAt,
                 sources,
@@ -183,12 +190,14 @@ record EventParser(JsonReader reader) {
                 maxDigits,
                 terminator,
                 digit,
+                digits,
                 text,
                 playbackId,
                 gatherId,
                 recordingId,
                 stayId,
-                role);
+                role,
+                trunk);
     }
 
     private RelatedCall readRelatedCall() {

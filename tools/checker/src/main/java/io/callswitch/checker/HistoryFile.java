@@ -62,7 +62,8 @@ public final class HistoryFile {
                 checker.recordResponse(
                         line.requestId(), line.status(), line.body().getBytes(UTF_8));
             case Observation.Signal line ->
-                checker.recordSignal(line.legId(), line.signalSequence(), line.type(), line.occurredAtMicros());
+                checker.recordSignal(
+                        line.legId(), line.signalSequence(), line.type(), line.occurredAtMicros(), line.digit());
             case Observation.SignalConfirmation line ->
                 checker.recordSignalConfirmation(line.legId(), line.signalSequence());
             case Observation.Phone line -> checker.recordPhone(line.phone());

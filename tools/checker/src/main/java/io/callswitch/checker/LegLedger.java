@@ -62,7 +62,7 @@ final class LegLedger {
     }
 
     /** {@code commandNumber} is that of the command whose result {@code event} is, or 0. Only a hangup has a {@code hangupCause}. */
-    void applyEvent(Event event, long commandNumber, ReleaseCauses.@Nullable Cause hangupCause, boolean hasPeers) {
+    void applyEvent(Event event, long commandNumber, ReleaseCauses.@Nullable Cause hangupCause) {
         if (hasEnded(event.legId())) {
             findings.report(Rule.LEG_NOT_IN_CALL, event + " names leg " + event.legId() + ", which has hung up");
             return;
@@ -70,7 +70,7 @@ final class LegLedger {
         LegModel leg = getLeg(event.legId());
         leg.applyEvent(event);
         if (hangupCause != null) {
-            leg.checkBill(event, hangupCause, hasPeers);
+            leg.checkBill(event, hangupCause);
             leg.getSignals().checkConfirmedBefore(commandNumber);
             endLeg(event.legId(), leg);
         }
@@ -78,13 +78,17 @@ final class LegLedger {
 
     void addSignal(Observation.Signal signal) {
         signalCount++;
-        if (!hasEnded(signal.legId())) {
-            getLeg(signal.legId()).getSignals().addSignal(signal);
+        LegModel leg = hasEnded(signal.legId()) ? legsAwaitingPhone.get(signal.legId()) : getLeg(signal.legId());
+        if (leg != null) {
+            leg.getSignals().addSignal(signal);
         }
     }
 
     void confirmSignals(String legId, long signalSequence, long commandCount) {
         LegModel leg = liveLegs.findValue(legId);
+        if (leg == null) {
+            leg = legsAwaitingPhone.get(legId);
+        }
         if (leg != null) {
             leg.getSignals().confirmThrough(signalSequence, commandCount);
         }
@@ -94,7 +98,7 @@ final class LegLedger {
         phoneCount++;
         LegModel leg = legsAwaitingPhone.remove(phone.legId());
         if (leg != null) {
-            leg.checkPhone(phone);
+            leg.finishLeg(phone);
         } else if (hasEnded(phone.legId())) {
             findings.countUnverified(UnverifiedCause.PHONE_WINDOW);
         } else {
@@ -103,6 +107,7 @@ final class LegLedger {
     }
 
     void finish() {
+        legsAwaitingPhone.values().forEach(leg -> leg.finishLeg(null));
         liveLegs.getValues().forEach(leg -> {
             if (lacksCreation(leg)) {
                 findings.report(
@@ -128,12 +133,12 @@ final class LegLedger {
         endedLegs.putValue(legId, ENDED);
         PhoneRecord phone = phonesAwaitingHangup.remove(legId);
         if (phone != null) {
-            leg.checkPhone(phone);
+            leg.finishLeg(phone);
             return;
         }
         legsAwaitingPhone.put(legId, leg);
         if (legsAwaitingPhone.size() > phoneWindow) {
-            legsAwaitingPhone.pollFirstEntry();
+            legsAwaitingPhone.pollFirstEntry().getValue().finishLeg(null);
         }
     }
 

@@ -1,8 +1,11 @@
 package io.callswitch.checker;
 
+import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.util.List;
+import tools.jackson.databind.JsonNode;
 
 /** One line of a history file. {@code consumer} counts the {@link Consumer} and {@link Partition} lines from 0. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = "kind")
@@ -37,7 +40,27 @@ sealed interface Observation {
 
     record Response(String requestId, int status, String body) implements Observation {}
 
-    record Signal(String legId, long signalSequence, String type, long occurredAtMicros) implements Observation {}
+    /** {@code digit} is empty if the signal has none, or if it was not recorded. */
+    record Signal(
+            String legId,
+            long signalSequence,
+            String type,
+            long occurredAtMicros,
+            @JsonInclude(JsonInclude.Include.NON_EMPTY) String digit)
+            implements Observation {
+        @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
+        static Signal parseSignal(JsonNode json) {
+            RequiredFields fields = HistoryFile.MAPPER.treeToValue(json, RequiredFields.class);
+            return new Signal(
+                    fields.legId(),
+                    fields.signalSequence(),
+                    fields.type(),
+                    fields.occurredAtMicros(),
+                    json.path("digit").asString(""));
+        }
+
+        private record RequiredFields(String legId, long signalSequence, String type, long occurredAtMicros) {}
+    }
 
     record SignalConfirmation(String legId, long signalSequence) implements Observation {}
 

@@ -43,9 +43,9 @@ final class ReleaseCauses {
         }
     }
 
-    /** Returns whether {@code hangup} precedes the call's creation or a departure, before which a peer's own hangup may lie too. */
-    boolean precedesConnection(Event hangup) {
-        return Event.toMicros(hangup.data().endedAt()) < connectedThroughMicros;
+    /** Returns the time of the join or split that created the call, or of the last departure of an answered party. */
+    long getConnectedThroughMicros() {
+        return connectedThroughMicros;
     }
 
     /** Returns the cause of {@code hangup}, which matters only if that is not a signal's event. */

@@ -1,5 +1,6 @@
 package io.callswitch.checker;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -28,7 +29,7 @@ final class SignalTracker {
     private int stateBits = toBit(LegState.UNKNOWN);
 
     private long lastAppliedSequence;
-    private long lastCommandMicros;
+    private BillingClock clock = new BillingClock(0);
 
     SignalTracker(Findings findings) {
         this.findings = findings;
@@ -69,9 +70,33 @@ final class SignalTracker {
         return firstPending != null && firstPending.commandCountAtConfirmation != UNCONFIRMED;
     }
 
-    /** A hold or unhold before {@code timeMicros} must not undo the command of that time. */
-    void setLastCommandMicros(long timeMicros) {
-        lastCommandMicros = timeMicros;
+    void setClock(BillingClock clock) {
+        this.clock = clock;
+    }
+
+    long getLastAppliedSequence() {
+        return lastAppliedSequence;
+    }
+
+    /** Returns the recorded signals that have no event yet, through {@code lastSequence}. */
+    List<Observation.Signal> listPendingSignals(long lastSequence) {
+        List<Observation.Signal> signals = new ArrayList<>(1);
+        for (var pending = firstPending;
+                pending != null && pending.getSequence() <= lastSequence;
+                pending = pending.next) {
+            signals.add(pending.signal);
+        }
+        return signals;
+    }
+
+    long getLastConfirmedSequence() {
+        long sequence = lastAppliedSequence;
+        for (var pending = firstPending;
+                pending != null && pending.commandCountAtConfirmation != UNCONFIRMED;
+                pending = pending.next) {
+            sequence = pending.getSequence();
+        }
+        return sequence;
     }
 
     void resetState(LegState state) {
@@ -92,7 +117,7 @@ final class SignalTracker {
             Observation.Signal signal = firstPending.signal;
             firstPending = firstPending.next;
             if (signal.signalSequence() < sequence) {
-                checkOmission(signal);
+                checkOmission(signal, event.getTimeMicros() - clock.getCorrectionMicros());
             } else if (!getEventType(signal).equals(event.type())
                     || (signal.occurredAtMicros() != 0 && signal.occurredAtMicros() != event.getOccurredAtMicros())) {
                 findings.report(
@@ -107,29 +132,30 @@ final class SignalTracker {
     void checkConfirmedBefore(long commandNumber) {
         for (var pending = firstPending; pending != null; pending = pending.next) {
             if (pending.commandCountAtConfirmation < commandNumber) {
-                checkOmission(pending.signal);
+                checkOmission(pending.signal, Long.MAX_VALUE);
             }
         }
     }
 
     boolean hasMissingEvents() {
         return Stream.iterate(firstPending, Objects::nonNull, pending -> pending.next)
-                .anyMatch(
-                        pending -> pending.commandCountAtConfirmation != UNCONFIRMED && requiresEvent(pending.signal));
+                .anyMatch(pending -> pending.commandCountAtConfirmation != UNCONFIRMED
+                        && requiresEvent(pending.signal, Long.MAX_VALUE));
     }
 
-    private void checkOmission(Observation.Signal signal) {
-        if (requiresEvent(signal)) {
+    private void checkOmission(Observation.Signal signal, long latestReceiptMicros) {
+        if (requiresEvent(signal, latestReceiptMicros)) {
             findings.report(Rule.SIGNAL_LOST, signal + " has no event, in the states " + listStates());
         }
     }
 
-    /** Another leg or a command may have finished a playback first. */
-    private boolean requiresEvent(Observation.Signal signal) {
+    /** Another leg or a command may have finished a playback first. {@code latestReceiptMicros} is on the trunk's clock. */
+    private boolean requiresEvent(Observation.Signal signal, long latestReceiptMicros) {
         String eventType = getEventType(signal);
         boolean overtaken = signal.type().endsWith("hold")
                 && signal.occurredAtMicros() != 0
-                && signal.occurredAtMicros() < lastCommandMicros;
+                && signal.occurredAtMicros() < clock.getLastCommandMicros()
+                && signal.occurredAtMicros() < latestReceiptMicros - BillingClock.TOLERANCE_MICROS;
         return !eventType.equals(PLAYBACK_FINISHED)
                 && !overtaken
                 && listStates().stream().allMatch(state -> state != LegState.UNKNOWN && state.permitsEvent(eventType));

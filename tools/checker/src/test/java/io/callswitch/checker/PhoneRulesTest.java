@@ -161,7 +161,7 @@ class PhoneRulesTest extends CheckerFixture {
     }
 
     private void confirmSignal(String legId, long signalSequence, String type, long occurredAtMicros) {
-        checker.recordSignal(legId, signalSequence, type, occurredAtMicros);
+        checker.recordSignal(legId, signalSequence, type, occurredAtMicros, "");
         checker.recordSignalConfirmation(legId, signalSequence);
     }
 }

@@ -61,7 +61,8 @@ final class CheckedPhones implements TrunkClient.Listener {
                 signal.getLegId(),
                 signal.getSignalSequence(),
                 signal.getType().name().toLowerCase(Locale.ROOT),
-                signal.getOccurredAtMicros());
+                signal.getOccurredAtMicros(),
+                signal.getDigit());
         confirmationCallbacks.put(signal.getLegId(), onConfirmed);
     }
 

@@ -86,7 +86,8 @@ public final class SimulatedPhones {
                 signal.getLegId(),
                 signal.getSignalSequence(),
                 EnumNames.SIGNAL_TYPES.getName(signal.getType()),
-                signal.getOccurredAtMicros());
+                signal.getOccurredAtMicros(),
+                signal.getDigit());
     }
 
     private TrunkClient startProcess() {

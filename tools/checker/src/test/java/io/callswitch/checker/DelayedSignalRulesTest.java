@@ -1,0 +1,203 @@
+package io.callswitch.checker;
+
+import java.time.Instant;
+import java.util.List;
+import java.util.regex.Pattern;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Each rule that a delayed signal relaxes accepts that case, and rejects the same figures without the delay. */
+class DelayedSignalRulesTest extends CheckerFixture {
+    private static final Pattern SECOND = Pattern.compile("@([\\d.]+)");
+
+    private String callId = "F";
+    private int sequence = 1;
+
+    /** Leg g on trunk a hangs up at second 5 with an estimate, and its peer ends at second 20. */
+    @ParameterizedTest
+    @CsvSource({
+        ",9,false,false",
+        "a,5,false,false",
+        "manual,9,false,false",
+        "a,9,false,true",
+        "a,5,true,true",
+        "b,5,false,true"
+    })
+    void requiresFaultForEstimateOfOwnHangup(String peerTrunk, int receiptSecond, boolean peerLost, boolean valid) {
+        addEvent("leg.hangup {'leg_id':'f','data':{'ended_at':@0}}");
+        addEvent("leg.created {'leg_id':'g','data':{'trunk':'a'}}");
+        addEvent("leg.answered {'leg_id':'g','data':{}}");
+        if (peerTrunk != null) {
+            addEvent("leg.created {'leg_id':'h','data':{'keep_alone':true,'trunk':'" + peerTrunk + "'}}");
+        }
+        addEvent("leg.hangup {'leg_id':'g','signal_sequence':1,'time':@" + receiptSecond
+                + ",'data':{'occurred_at':@5,'answered_at':@0,'ended_at':@5,'talk_ms':5000,'estimated':true}}");
+        if (peerTrunk != null) {
+            addEvent("leg.hangup {'leg_id':'h','time':@20,'data':"
+                    + (peerLost ? "{'reason':'trunk_lost','estimated':true,'ended_at':@1}}" : "{'ended_at':@20}}"));
+        }
+        assertVerdict(valid, Rule.BILL_MISMATCH);
+    }
+
+    /** A command answers f at second 6. If a record exists, it says that the phone answered at second 2. */
+    @ParameterizedTest
+    @CsvSource({
+        "none,6,true",
+        "none,2,false",
+        "signal,2,true",
+        "signal,1,false",
+        "signal,6,false",
+        "unanswered_phone,2,false"
+    })
+    void requiresSignalForAnswerBeforeCommand(String record, int billedSecond, boolean valid) {
+        if (record.equals("signal")) {
+            confirmSignal(1, "answer", 2, "");
+        } else if (record.equals("unanswered_phone")) {
+            checker.recordPhone(new PhoneRecord("f", 0, 0, 0, List.of()));
+        }
+        addEvent("leg.answered {'leg_id':'f','time':@6,'data':{}}");
+        addRelease(billedSecond, 0);
+        assertVerdict(valid, Rule.BILL_MISMATCH);
+    }
+
+    /** The phone holds from second 2 to 5, which arrives at 8 and 9, and again from 18 to its end at 20. */
+    @ParameterizedTest
+    @CsvSource({"5000,true", "5001,false", "3000,false", "0,false"})
+    void comparesHoldTimeWithSignals(long holdMillis, boolean valid) {
+        addEvent("leg.answered {'leg_id':'f','data':{}}");
+        addEvent("leg.held {'leg_id':'f','signal_sequence':1,'time':@8,'data':{'occurred_at':@2}}");
+        addEvent("leg.unheld {'leg_id':'f','signal_sequence':2,'time':@9,'data':{'occurred_at':@5}}");
+        addEvent("leg.held {'leg_id':'f','time':@18,'data':{}}");
+        confirmSignal(1, "hold", 2, "");
+        confirmSignal(2, "unhold", 5, "");
+        addRelease(0, holdMillis);
+        assertVerdict(valid, Rule.BILL_MISMATCH);
+    }
+
+    /** Commands hold f from second 10 to 12, and overtake the phone's own hold from 2 to 7. */
+    @ParameterizedTest
+    @CsvSource({"7000,true", "2000,false", "10000,false"})
+    void countsHoldThatCommandsOvertook(long holdMillis, boolean valid) {
+        addEvent("leg.answered {'leg_id':'f','data':{}}");
+        addEvent("leg.held {'leg_id':'f','time':@10,'data':{}}");
+        addEvent("leg.unheld {'leg_id':'f','time':@12,'data':{}}");
+        addRelease(0, holdMillis);
+        deliverEvents();
+        confirmSignal(1, "hold", 2, "");
+        confirmSignal(2, "unhold", 7, "");
+        assertVerdict(valid, Rule.BILL_MISMATCH);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"9,true", "6.5,false"})
+    void requiresEventForPromptHoldBeforeCommand(double receiptSecond, boolean valid) {
+        addEvent("leg.answered {'leg_id':'f','time':@6,'data':{}}");
+        addEvent("speech.transcribed {'leg_id':'f','signal_sequence':1,'time':@6,'data':{}}");
+        confirmSignal(2, "hold", 5.75, "");
+        addEvent("speech.transcribed {'leg_id':'f','signal_sequence':3,'time':@" + receiptSecond + ",'data':{}}");
+        assertVerdict(valid, Rule.SIGNAL_LOST);
+    }
+
+    /** The hangup of f at second 3 arrives after the join at 6, so the dialed leg g is alone from second 6. */
+    @ParameterizedTest
+    @CsvSource({"4,true", "15,false"})
+    void requiresReleaseAfterHangupThatPrecedesJoin(int peerEndSecond, boolean valid) {
+        addEvent("leg.answered {'leg_id':'f','data':{}}");
+        history.addEvent("G 1 call.created {'data':{'reason':'originate'}}");
+        history.addEvent("G 2 leg.created {'leg_id':'g','data':{}}");
+        callId = "H";
+        sequence = 0;
+        addEvent("call.joined {'time':@6,'data':{'reason':'bridge','targets':[{'call_id':'H','leg_ids':['f','g']}],"
+                + "'sources':[{'call_id':'F','last_sequence':2},{'call_id':'G','last_sequence':2}]}}");
+        addEvent("leg.hangup {'leg_id':'f','signal_sequence':1,'time':@9,"
+                + "'data':{'reason':'hangup','occurred_at':@3,'answered_at':@0,'ended_at':@3,'talk_ms':3000}}");
+        addEvent("leg.hangup {'leg_id':'g','signal_sequence':1,'time':@15,'data':{'occurred_at':@%d,'ended_at':@%<d}}"
+                .formatted(peerEndSecond));
+        assertVerdict(valid, Rule.LEG_NOT_RELEASED);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"monitor,true", "whisper,true", "participant,false"})
+    void requiresReleaseUnlessSupervisorHangsUp(String lastRole, boolean valid) {
+        addEvent("leg.answered {'leg_id':'f','data':{}}");
+        addEvent("leg.created {'leg_id':'g','data':{}}");
+        addEvent("leg.role_changed {'leg_id':'f','data':{'role':'monitor'}}");
+        addEvent("leg.role_changed {'leg_id':'f','data':{'role':'" + lastRole + "'}}");
+        addRelease(0, 0);
+        addEvent("leg.muted {'leg_id':'g','time':@30,'data':{}}");
+        assertVerdict(valid, Rule.LEG_NOT_RELEASED);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"g,false,true", "g,true,false", "f,false,false"})
+    void requiresReleaseUnlessDialedLegWaitsInQueue(String waitingLegId, boolean dequeued, boolean valid) {
+        addEvent("leg.answered {'leg_id':'f','data':{}}");
+        addEvent("leg.created {'leg_id':'g','data':{}}");
+        addEvent("call.enqueued {'data':{'stay_id':'s','leg_id':'" + waitingLegId + "'}}");
+        if (dequeued) {
+            addEvent("call.dequeued {'data':{'stay_id':'s'}}");
+        }
+        addRelease(0, 0);
+        addEvent("leg.muted {'leg_id':'g','time':@30,'data':{}}");
+        assertVerdict(valid, Rule.LEG_NOT_RELEASED);
+    }
+
+    /** A gather of 4 digits starts at second 5. The phone types 1 at {@code firstKeySecond}, and then 2 and #. */
+    @ParameterizedTest
+    @CsvSource({
+        "false,6,12#,12,true",
+        "false,2,12#,2,true",
+        "true,6,XX#,XX,true",
+        "false,6,13#,13,false",
+        "false,6,1X#,1X,false",
+        "false,6,12#,2,false",
+        "false,2,12#,1,false",
+        "false,6,12#,21,false",
+        "false,6,12#,112,false",
+        "true,6,XX#,X,false",
+        "true,6,XX#,12,false"
+    })
+    void comparesDigitsWithKeys(boolean sensitive, int firstKeySecond, String savedKeys, String digits, boolean valid) {
+        addEvent("gather.started {'leg_id':'f','time':@5,"
+                + "'data':{'gather_id':'g','max_digits':4,'terminator':'#','sensitive':" + sensitive + "}}");
+        for (int index = 0; index < savedKeys.length(); index++) {
+            int second = index == 0 ? firstKeySecond : 7;
+            confirmSignal(index + 1, "dtmf", second, "12#".substring(index, index + 1));
+            addEvent(
+                    "dtmf.received {'leg_id':'f','signal_sequence':%d,'time':@7,'data':{'occurred_at':@%d,'digit':'%c'}}"
+                            .formatted(index + 1, second, savedKeys.charAt(index)));
+        }
+        addEvent("gather.finished {'leg_id':'f','data':{'gather_id':'g','reason':'terminator','digits':'" + digits
+                + "'}}");
+        addEvent("leg.hangup {'leg_id':'f','time':@20,'data':{'ended_at':@20}}");
+        checker.recordPhone(new PhoneRecord("f", 0, 0, toMicros(20), List.of()));
+        assertVerdict(valid, Rule.DIGIT_MISMATCH);
+    }
+
+    /** Adds the next event of the call, in which {@code @N} stands for second N of the history. */
+    private void addEvent(String typeAndFields) {
+        String row = SECOND.matcher(typeAndFields)
+                .replaceAll(match ->
+                        "'" + Instant.ofEpochMilli(toMicros(Double.parseDouble(match.group(1))) / 1_000) + "'");
+        history.addEvent(callId + " " + ++sequence + " " + row);
+    }
+
+    private void addRelease(int answerSecond, long holdMillis) {
+        addEvent("leg.hangup {'leg_id':'f','time':@20,'data':{'reason':'hangup','ended_at':@20,"
+                + "'answered_at':@%d,'talk_ms':%d,'hold_ms':%d}}"
+                        .formatted(answerSecond, (20 - answerSecond) * 1_000, holdMillis));
+    }
+
+    private void confirmSignal(long signalSequence, String type, double second, String digit) {
+        checker.recordSignal("f", signalSequence, type, toMicros(second), digit);
+        checker.recordSignalConfirmation("f", signalSequence);
+    }
+
+    private void assertVerdict(boolean valid, Rule rule) {
+        assertViolatedRules(valid ? new Rule[0] : new Rule[] {rule});
+    }
+
+    private static long toMicros(double second) {
+        return ValidHistory.START_MICROS + Math.round(second * 1e6);
+    }
+}
