@@ -1,10 +1,13 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { crc32 } from "node:zlib";
+import { BillRules } from "../src/checker/bill-rules.js";
 import { Checker } from "../src/checker/checker.js";
 import type { Rule } from "../src/checker/violations.js";
 import type { CallEvent, CallReply } from "../src/client/model.js";
 import type { HistoryRecord } from "../src/history.js";
+
+const ANSWERED_BILL = { answered_at: "2027-01-08T09:00:00Z", ended_at: "2027-01-08T09:00:05Z" };
 
 function createAttempt(status: number, body: Partial<CallReply>, startMs = 0) {
   return { url: "", startMs, endMs: startMs + 1, reply: { status, body: body as CallReply } };
@@ -61,7 +64,7 @@ class Fixture {
       ],
       ["d", 1, "call.created", { data: { source_call_id: "c" } }],
       ["d", 2, "playback.finished", { data: { playback_id: "p" } }],
-      ["d", 3, "leg.hangup", { leg_id: "b1", signal_sequence: 2 }],
+      ["d", 3, "leg.hangup", { leg_id: "b1", signal_sequence: 2, data: ANSWERED_BILL }],
       ["d", 4, "leg.hangup", { leg_id: "a1" }],
       ["d", 5, "call.ended", {}],
     ] as [string, number, string, Partial<CallEvent>][]
@@ -147,7 +150,7 @@ const PLANTED_VIOLATIONS: [Rule, string, (fixture: Fixture) => unknown][] = [
     "bill_time",
     "a peer that is billed past its cause",
     (fixture) => {
-      fixture.changeEvent(9, { data: { reason: "hangup", ended_at: "2027-01-08T09:00:05Z" } });
+      fixture.changeEvent(9, { data: { ...ANSWERED_BILL, reason: "hangup" } });
       fixture.changeEvent(10, { data: { reason: "peer_hangup", ended_at: "2027-01-08T09:00:40Z" } });
     },
   ],
@@ -158,6 +161,47 @@ const PLANTED_VIOLATIONS: [Rule, string, (fixture: Fixture) => unknown][] = [
       fixture.changeEvent(7, { data: { source_call_id: "c", expires_at: "2027-01-08T09:00:05Z" } });
       fixture.replacePlaybackWithGather("2027-01-08T09:01:00Z");
       fixture.changeEvent(10, { data: { reason: "max_duration", ended_at: "2027-01-08T09:00:40Z" } });
+    },
+  ],
+  [
+    "phone_record",
+    "an answer before its signal",
+    (fixture) => fixture.changeEvent(9, { data: { ...ANSWERED_BILL, answered_at: "2027-01-08T08:59:59Z" } }),
+  ],
+  [
+    "phone_record",
+    "an estimate for a phone's own hangup",
+    (fixture) => fixture.changeEvent(9, { data: { ...ANSWERED_BILL, estimated: true } }),
+  ],
+  [
+    "phone_record",
+    "a hold that the phone never sent",
+    (fixture) => fixture.changeEvent(9, { data: { ...ANSWERED_BILL, hold_ms: 1 } }),
+  ],
+  [
+    "phone_record",
+    "a hold that the bill lacks",
+    (fixture) => {
+      fixture.changeEvent(4, { type: "call.attributes_changed", data: {} });
+      fixture.changeEvent(8, { type: "leg.held", leg_id: "b1", data: {} });
+    },
+  ],
+  [
+    "phone_record",
+    "a key that is saved as another",
+    (fixture) => {
+      const signal = { type: "dtmf", leg_id: "a1", signal_sequence: 1, digit: "1" };
+      fixture.records.push({ kind: "signal", callId: "a", signal, ...createAttempt(200, {}) });
+      fixture.changeEvent(4, { type: "call.attributes_changed", data: {} });
+      fixture.changeEvent(8, { type: "dtmf.received", leg_id: "a1", signal_sequence: 1, data: { digit: "2" } });
+    },
+  ],
+  [
+    "phone_record",
+    "a gathered digit with no key",
+    (fixture) => {
+      fixture.changeEvent(4, { type: "gather.started", leg_id: "a1", data: { gather_id: "g" } });
+      fixture.changeEvent(8, { type: "gather.finished", leg_id: "a1", data: { gather_id: "g", digits: "1" } });
     },
   ],
   ["signal_once", "a repeated signal", (fixture) => fixture.changeEvent(9, { signal_sequence: 1 })],
@@ -245,5 +289,22 @@ for (const [rule, description, plantViolation] of PLANTED_VIOLATIONS) {
     const fixture = new Fixture();
     plantViolation(fixture);
     assert.ok(fixture.findViolations()[rule]);
+  });
+}
+
+for (const [role, expectedError] of [
+  ["participant", undefined],
+  ["monitor", "ends 35000 ms after its cause"],
+]) {
+  test(`bill_time judges a peer that is billed until the end of a ${role}`, () => {
+    const rules = new BillRules();
+    const addEvent = (type: string, legId: string, data: object) =>
+      rules.findBillError({ type, call_id: "a", leg_id: legId, data } as CallEvent);
+    const bill = { ...ANSWERED_BILL, ended_at: "2027-01-08T09:00:40Z" };
+    addEvent("leg.role_changed", "a3", { role });
+    addEvent("leg.hangup", "a3", { ...bill, reason: "hangup" });
+    addEvent("leg.hangup", "a1", { ...ANSWERED_BILL, reason: "hangup" });
+
+    assert.equal(addEvent("leg.hangup", "a2", { ...bill, reason: "peer_hangup" }), expectedError);
   });
 }

@@ -8,12 +8,14 @@ import { FeedRules } from "./feed-rules.js";
 import { createMatcher } from "./filter-model.js";
 import { formatTimeline } from "./latency.js";
 import { PartitionRules, selectPartition } from "./partition-rules.js";
+import { PhoneRules } from "./phone-rules.js";
 import { Violations } from "./violations.js";
 
 /** Judges a history in which the client has hung up all its calls and every consumer has caught up. */
 export class Checker {
   private readonly feed: FeedRules;
   private readonly actions: ActionRules;
+  private readonly phones: PhoneRules;
   private readonly consumers = new Map<string, ConsumerRules>();
   private readonly causalSubscriptions = new Map<string, PartitionRules>();
   private readonly checksums = new Map<number, number>();
@@ -24,6 +26,7 @@ export class Checker {
   constructor(private readonly violations = new Violations()) {
     this.feed = new FeedRules(violations);
     this.actions = new ActionRules(violations);
+    this.phones = new PhoneRules(violations);
   }
 
   addRecord(record: HistoryRecord): void {
@@ -33,6 +36,7 @@ export class Checker {
       case "command":
       case "signal":
       case "read":
+        if (record.kind === "signal") this.phones.addSignal(record.signal);
         return this.actions.checkAttempt(record);
       case "snapshot":
       case "journal":
@@ -59,6 +63,7 @@ export class Checker {
   finishCheck() {
     const consumers = [...this.consumers.values()];
     this.actions.checkResults(this.feed);
+    this.phones.checkKeys();
     this.feed.checkEnded(new Set(this.offsetsByCall.keys()));
     for (const consumer of consumers) consumer.checkDeliveries(this.feed, this.checksums);
     for (const rules of this.causalSubscriptions.values()) rules.checkOrder();
@@ -101,6 +106,7 @@ export class Checker {
     for (const rules of this.causalSubscriptions.values()) rules.addFeedEvent(event);
     if (!event.interaction_id?.startsWith(INTERACTION_PREFIX)) return;
     this.actions.addEvent(event, timeMs);
+    this.phones.addEvent(event);
     this.offsetsByCall.set(event.call_id, [...(this.offsetsByCall.get(event.call_id) ?? []), event.offset]);
   }
 

@@ -5,6 +5,7 @@ export type Rule =
   | "single_owner"
   | "one_hangup"
   | "bill_time"
+  | "phone_record"
   | "one_closing_event"
   | "signal_once"
   | "confirmed_is_saved"

@@ -59,6 +59,7 @@ async function runConference(driver: CallDriver): Promise<void> {
     type: "conference",
     other_call_id: guest.call_id,
   });
+  await driver.sendSignal(guest, "hold");
   const mute = { type: "mute", leg_id: guest.leg_id, request_id: randomUUID() };
   await Promise.all([
     driver.runCommand(conferenceId, mute),
@@ -66,6 +67,7 @@ async function runConference(driver: CallDriver): Promise<void> {
     sendConcurrentActions(driver, monitor),
   ]);
   await driver.runCommand(conferenceId, { type: "leave_conference", leg_id: guest.leg_id });
+  await driver.sendSignal(guest, "unhold");
   await driver.runCommand(conferenceId, mute);
   await driver.sendSignal(guest, "hangup");
   await driver.runCommand(conferenceId, { type: "hangup" });

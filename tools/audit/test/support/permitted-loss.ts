@@ -58,7 +58,7 @@ export class RecoveryViolations extends Violations {
   }
 
   override add(rule: Rule, detail: string): void {
-    const isLineageRule = ["causal_order", "one_hangup", "one_closing_event"].includes(rule);
+    const isLineageRule = ["causal_order", "one_hangup", "one_closing_event", "phone_record"].includes(rule);
     if (!isLineageRule || !detail.split(/[ :,]/).some((word) => this.damagedIds.has(word))) super.add(rule, detail);
   }
 }
