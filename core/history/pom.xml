@@ -15,5 +15,11 @@
       <artifactId>callswitch-delivery</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <dependency>
+      <groupId>io.callswitch</groupId>
+      <artifactId>callswitch-testkit</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

@@ -17,6 +17,7 @@ import io.callswitch.feed.proto.Checkpoint;
 import io.callswitch.feed.proto.Filter;
 import io.callswitch.history.CallHistory;
 import io.callswitch.history.CallPage;
+import io.callswitch.history.CallPosition;
 import io.callswitch.history.CallQuery;
 import io.callswitch.history.CallSummary;
 import io.callswitch.history.SearchField;
@@ -304,7 +305,6 @@ class CallHistoryTest {
     }
 
     @Test
-    @ExpectedFailure(bug = "delivery-8", message = "start times")
     void listsTheCallsOfAFeedOutageNewestFirst() {
         cluster.gatewayIds.forEach(id -> cluster.simulation.getMachine(id).crash());
         for (int index = 0; index < 20; index++) {
@@ -320,10 +320,12 @@ class CallHistoryTest {
                 .hasSize(20)
                 .as("start times")
                 .isSortedAccordingTo(Comparator.reverseOrder());
+        assertThat(cluster.readLiveCalls(GATEWAY_ID).reversed())
+                .map(CallState::getCallId)
+                .isEqualTo(findCallIds(Map.of()));
     }
 
     @Test
-    @ExpectedFailure(bug = "J31", message = "live calls")
     void findsALiveCallWhoseEventsHaveExpired() {
         CommandResult call = createManualCall();
         var retention = ClusterSettings.DEFAULTS.withValue(ClusterSetting.EVENT_RETENTION, 60 * SECOND);
@@ -335,6 +337,74 @@ class CallHistoryTest {
         assertThat(findCalls(Map.of()).stream().map(CallSummary::getCallId).toList())
                 .as("live calls")
                 .containsExactly(call.getCallId());
+    }
+
+    @Test
+    void findsExpiredLiveCallsByValueAfterARebuildAndUntilTheyEnd() {
+        List<CommandResult> calls =
+                Stream.generate(this::createManualCall).limit(80).toList();
+        CommandResult queued = calls.getFirst();
+        sendCommand(queued, traffic.createCommand(Command.Type.ENQUEUE).setQueue("sales"));
+        cluster.simulation.runFor(SECOND);
+        expireEventsThrough(getFeed().getEndOffset());
+
+        for (Runnable fault :
+                List.<Runnable>of(() -> {}, this::restartGateway, () -> cluster.loseDisks(List.of(GATEWAY_ID)))) {
+            fault.run();
+            cluster.waitUntilServing();
+            assertThat(findCallIds(Map.of(SearchField.QUEUE, "sales"))).containsExactly(queued.getCallId());
+            assertThat(findCallIds(Map.of()))
+                    .containsExactlyInAnyOrderElementsOf(
+                            calls.stream().map(CommandResult::getCallId).toList());
+            assertThat(findCalls(Map.of()))
+                    .allMatch(call -> call.isTruncated() && call.getParties().size() == 1);
+        }
+        sendCommand(queued, traffic.createCommand(Command.Type.HANGUP));
+        cluster.simulation.runFor(SECOND);
+
+        assertThat(findCalls(Map.of()))
+                .filteredOn(call -> call.getCallId().equals(queued.getCallId()))
+                .map(call -> call.getEnd().status())
+                .containsExactly(CallState.Status.ENDED);
+    }
+
+    @Test
+    void repeatsNoCallWhoseStartExpiresBetweenPages() {
+        runCalls(40);
+        CallPage firstPage = getValue(findPage(createUnfilteredQuery(20)));
+        List<String> firstIds =
+                firstPage.calls().stream().map(CallSummary::getCallId).toList();
+        expireEventsThrough(getFeed().getEndOffset());
+
+        List<String> allIds = findCallIds(Map.of());
+        assertThat(allIds).containsAnyElementsOf(firstIds);
+        assertThat(findCallsAfter(Objects.requireNonNull(firstPage.nextCursor()).formatCursor()))
+                .map(CallSummary::getCallId)
+                .isNotEmpty()
+                .isEqualTo(allIds.stream().filter(id -> !firstIds.contains(id)).toList());
+    }
+
+    @Test
+    void continuesInOffsetOrderAfterACursorOfThePreviousRelease() {
+        cluster.simulation.getMachine("switch-2").jumpWallClock(-SECOND / 5);
+        runCalls(60);
+
+        assertThat(findCallsAfter("1000000").reversed())
+                .map(CallSummary::getCallId)
+                .containsExactlyElementsOf(
+                        scanEvents(cluster.readFeed(GATEWAY_ID)).keySet());
+    }
+
+    private List<CallSummary> findCallsAfter(String cursor) {
+        return findCalls(
+                Map.of(),
+                CallQuery.NO_FROM_TIME,
+                CallQuery.NO_TO_TIME,
+                CallPosition.parseCursor(cursor).orElseThrow());
+    }
+
+    private List<String> findCallIds(Map<SearchField, String> values) {
+        return findCalls(values).stream().map(CallSummary::getCallId).toList();
     }
 
     private CommandResult createManualCall() {
@@ -491,6 +561,16 @@ class CallHistoryTest {
     private void verifySearches() {
         List<Event> events = cluster.readFeed(GATEWAY_ID);
         Map<String, ExpectedCall> calls = scanEvents(events);
+        scanEvents(cluster.readLiveCalls(GATEWAY_ID).stream()
+                        .map(call -> Event.newBuilder()
+                                .setCallId(call.getCallId())
+                                .setInteractionId(call.getInteractionId())
+                                .setQueue(call.getQueue())
+                                .addAllAgentIds(Calls.getAgentIds(call))
+                                .setCall(call)
+                                .build())
+                        .toList())
+                .forEach(calls::putIfAbsent);
         List<Map<SearchField, String>> searches = new ArrayList<>(List.of(
                 Map.of(),
                 Map.of(SearchField.AGENT_ID, "a0"),
@@ -518,18 +598,22 @@ class CallHistoryTest {
             Map<String, ExpectedCall> calls, Map<SearchField, String> values, long fromMicros, long toMicros) {
         List<String> expected = new ArrayList<>();
         List<String> expectedInOrder = new ArrayList<>();
-        calls.forEach((callId, call) -> {
-            if (call.startMicros >= fromMicros
-                    && call.startMicros < toMicros
-                    && values.entrySet().stream()
-                            .allMatch(
-                                    entry -> call.values.contains(normalizeValue(entry.getKey(), entry.getValue())))) {
-                expected.addFirst(callId + call.status + call.startMicros + call.legIds);
-                if (call.startMicros != 0) {
-                    expectedInOrder.addFirst(expected.getFirst());
-                }
-            }
-        });
+        calls.entrySet().stream()
+                .sorted(Comparator.comparingLong(entry -> entry.getValue().startMicros))
+                .forEach(callEntry -> {
+                    String callId = callEntry.getKey();
+                    ExpectedCall call = callEntry.getValue();
+                    if (call.startMicros >= fromMicros
+                            && call.startMicros < toMicros
+                            && values.entrySet().stream()
+                                    .allMatch(entry ->
+                                            call.values.contains(normalizeValue(entry.getKey(), entry.getValue())))) {
+                        expected.addFirst(callId + call.status + call.startMicros + call.legIds);
+                        if (call.startMicros != 0) {
+                            expectedInOrder.addFirst(expected.getFirst());
+                        }
+                    }
+                });
         List<String> found = findCalls(values, fromMicros, toMicros).stream()
                 .map(call -> call.getCallId()
                         + call.getEnd().status()
@@ -586,11 +670,17 @@ class CallHistoryTest {
     }
 
     private List<CallSummary> findCalls(Map<SearchField, String> values, long fromMicros, long toMicros) {
+        return findCalls(values, fromMicros, toMicros, CallQuery.FIRST_PAGE);
+    }
+
+    private List<CallSummary> findCalls(
+            Map<SearchField, String> values, long fromMicros, long toMicros, CallPosition firstCursor) {
         List<CallSummary> calls = new ArrayList<>();
-        for (long cursor = CallQuery.FIRST_PAGE; cursor != 0; ) {
+        for (CallPosition cursor = firstCursor; cursor != null; ) {
             int limit = random.nextInt(1, 60);
             CallPage page = getValue(findPage(new CallQuery(values, fromMicros, toMicros, cursor, limit)));
-            assertThat(page.calls()).hasSizeBetween(page.nextCursor() == 0 ? Math.min(1, calls.size()) : limit, limit);
+            assertThat(page.calls())
+                    .hasSizeBetween(page.nextCursor() == null ? Math.min(1, calls.size()) : limit, limit);
             calls.addAll(page.calls());
             cursor = page.nextCursor();
         }

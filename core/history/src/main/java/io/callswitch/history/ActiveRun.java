@@ -17,8 +17,8 @@ final class ActiveRun extends IndexRun {
     private long lastOffset;
 
     /** Takes over {@code buffer}, and discards its content. */
-    ActiveRun(long firstOffset, LongArrayList buffer) {
-        super(firstOffset, new LongArrayList());
+    ActiveRun(long firstOffset, long maxEarlierStartMicros, LongArrayList buffer) {
+        super(firstOffset, maxEarlierStartMicros, new LongArrayList());
         lastOffset = firstOffset - 1;
         postings = buffer;
         postings.clear();
@@ -53,6 +53,10 @@ final class ActiveRun extends IndexRun {
             recentPostings[slot] = posting;
             postings.add(posting);
         }
+    }
+
+    void addTimePostings(long startOffset, long startMicros) {
+        encodeTimePostings(startOffset, startMicros, postings);
     }
 
     /** Records the last event as one of the call at {@code startOffset}. */

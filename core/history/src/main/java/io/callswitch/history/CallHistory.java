@@ -13,6 +13,7 @@ import io.callswitch.runtime.Environment;
 import io.callswitch.runtime.Scheduler;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /**
@@ -30,6 +31,7 @@ public final class CallHistory {
 
     private final Scheduler core;
     private final FeedReplica feed;
+    private final BooleanSupplier format3Active;
     private final IndexUpdater updater;
     private final QueryQueue<CallPage> pageQueue;
     private final QueryQueue<Long> timeQueue;
@@ -39,6 +41,7 @@ public final class CallHistory {
     public CallHistory(Environment environment, FeedReplica feed, CallQueries queries, FeedSettings settings) {
         this.feed = feed;
         core = environment.scheduler();
+        format3Active = environment.network().getFormats()::canWriteFormat3;
         updater = new IndexUpdater(
                 environment,
                 feed,
@@ -94,7 +97,7 @@ public final class CallHistory {
                 onFinished.run();
             }));
             runningSearches.add(search);
-            search.start();
+            search.start(format3Active.getAsBoolean());
         });
     }
 }

@@ -2,16 +2,23 @@ package io.callswitch.history;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.protobuf.ByteString;
+import io.callswitch.calls.Calls;
 import io.callswitch.feed.EventBatch;
+import io.callswitch.protocol.proto.CallState;
 import io.callswitch.protocol.proto.Event;
 import io.callswitch.protocol.proto.EventType;
+import io.callswitch.protocol.wire.Wire;
 import io.callswitch.runtime.Messages;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.EnumMap;
 import java.util.Map;
 
 /** Summarizes one candidate from its events, and compares their exact values and times with a query. */
 final class CallMatcher {
-    final long startOffset;
+    final CallPosition position;
     CallSummary summary = new CallSummary();
     private final CallQuery query;
     private final Map<SearchField, String> missingValues = new EnumMap<>(SearchField.class);
@@ -21,9 +28,9 @@ final class CallMatcher {
         }
     });
 
-    CallMatcher(CallQuery query, long startOffset) {
+    CallMatcher(CallQuery query, CallPosition position) {
         this.query = query;
-        this.startOffset = startOffset;
+        this.position = position;
         requireAllValues();
     }
 
@@ -41,12 +48,47 @@ final class CallMatcher {
     void applyEvent(EventBatch batch, long offset) {
         int index = (int) (offset - batch.getFirstOffset());
         Event event = Messages.parseMessage(Event.parser(), batch.getEvent(index));
-        boolean superseding = event.getType() == EventType.CALL_JOINED && offset != startOffset;
+        boolean superseding = event.getType() == EventType.CALL_JOINED && offset != position.startOffset();
         summary.applyEvent(event, superseding);
         if (!superseding && !missingValues.isEmpty()) {
-            scanner.readHeader(EventScanner.getArray(batch), batch.getPrefixPosition(index));
-            scanner.visitValues();
+            visitValues(EventScanner.getArray(batch), batch.getPrefixPosition(index));
         }
+    }
+
+    /** Returns an event, after its length, with the parts of {@code call} that a search reads. */
+    static byte[] encodeState(CallState call) {
+        Event event = Event.newBuilder()
+                .setCallId(call.getCallId())
+                .setInteractionId(call.getInteractionId())
+                .setQueue(call.getQueue())
+                .addAllAgentIds(Calls.getAgentIds(call))
+                .setCall(call.toBuilder().clearAttributes().clearPlaybacks())
+                .build();
+        var output = new ByteArrayOutputStream();
+        try {
+            event.writeDelimitedTo(output);
+        } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
+        }
+        return output.toByteArray();
+    }
+
+    /** Applies the values of an {@link #encodeState encoded state}, and returns whether the call has all values of the query. */
+    boolean matchStateValues(byte[] state) {
+        visitValues(state, 0);
+        return missingValues.isEmpty();
+    }
+
+    /** Summarizes a live call that has no retained event from its {@link #encodeState encoded state}. */
+    void applyState(byte[] state) {
+        visitValues(state, 0);
+        summary.applyState(
+                Messages.parseMessage(Event.parser(), ByteString.copyFrom(state).substring(Wire.skipVarint(state, 0))));
+    }
+
+    private void visitValues(byte[] block, int prefixPosition) {
+        scanner.readHeader(block, prefixPosition);
+        scanner.visitValues();
     }
 
     boolean matchesQuery() {

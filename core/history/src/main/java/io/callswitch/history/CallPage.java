@@ -1,13 +1,14 @@
 package io.callswitch.history;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Matching calls, newest first.
  *
- * @param nextCursor the highest start offset that the search has not examined, or 0 on the last page
+ * @param nextCursor the highest position that the search has not examined, or null on the last page
  */
-public record CallPage(List<CallSummary> calls, long nextCursor) {
+public record CallPage(List<CallSummary> calls, @Nullable CallPosition nextCursor) {
     long countBytes() {
         return calls.stream().mapToLong(CallSummary::countBytes).sum();
     }

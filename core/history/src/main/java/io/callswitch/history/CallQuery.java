@@ -7,8 +7,9 @@ import java.util.Map;
  *
  * @param cursor the {@link CallPage#nextCursor} of the previous page, or {@link #FIRST_PAGE}
  */
-public record CallQuery(Map<SearchField, String> values, long fromMicros, long toMicros, long cursor, int limit) {
-    public static final long FIRST_PAGE = Long.MAX_VALUE;
+public record CallQuery(
+        Map<SearchField, String> values, long fromMicros, long toMicros, CallPosition cursor, int limit) {
+    public static final CallPosition FIRST_PAGE = new CallPosition(Long.MAX_VALUE, Long.MAX_VALUE);
     public static final long NO_FROM_TIME = Long.MIN_VALUE;
     public static final long NO_TO_TIME = Long.MAX_VALUE;
 

@@ -155,6 +155,12 @@ public final class CallSummary {
         }
     }
 
+    /** Applies an event that has only the state of a live call, and no type or time. */
+    void applyState(Event event) {
+        applyEvent(event, /* superseding= */ false);
+        setStart(event, List.of());
+    }
+
     private void setStart(Event event, List<String> predecessors) {
         CallState call = event.getCall();
         start = new Start(

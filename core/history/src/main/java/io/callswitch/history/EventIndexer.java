@@ -2,15 +2,11 @@ package io.callswitch.history;
 
 import io.callswitch.feed.EventBatch;
 import io.callswitch.protocol.proto.EventType;
-import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
-import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.function.LongConsumer;
 
 /** Turns events into postings. Only the events that {@link CallSummary} reads get any. */
 final class EventIndexer {
-    /** The start offset of each live call, by call key. It is negated if the call's creation was not indexed. */
-    private final Long2LongOpenHashMap startOffsets = new Long2LongOpenHashMap();
-
+    private final IndexedLiveCalls liveCalls;
     private final EventScanner scanner = new EventScanner(this::addValue);
     private final LongConsumer sourceCloser = this::closeSource;
     private ActiveRun run;
@@ -18,6 +14,7 @@ final class EventIndexer {
 
     EventIndexer(ActiveRun run) {
         this.run = run;
+        liveCalls = new IndexedLiveCalls(/* complete= */ run.firstOffset == 1);
     }
 
     ActiveRun getRun() {
@@ -28,19 +25,8 @@ final class EventIndexer {
         run = nextRun;
     }
 
-    void writeLiveCalls(LongList values) {
-        startOffsets.long2LongEntrySet().fastForEach(entry -> {
-            values.add(entry.getLongKey());
-            values.add(entry.getLongValue());
-        });
-    }
-
-    void readLiveCalls(LongList values) {
-        // Growing the table while it receives keys in hash order would take quadratic time.
-        startOffsets.ensureCapacity(values.size() / 2);
-        for (int index = 0; index < values.size(); index += 2) {
-            startOffsets.put(values.getLong(index), values.getLong(index + 1));
-        }
+    IndexedLiveCalls getLiveCalls() {
+        return liveCalls;
     }
 
     /** Adds {@code batch}, which has an event and continues the run. */
@@ -72,17 +58,21 @@ final class EventIndexer {
                 || type == EventType.CALL_SPLIT_VALUE
                 || (type == EventType.CALL_RESYNCHRONIZED_VALUE && !scanner.hasCallState());
         long callKey = scanner.readCallKey();
-        long signedStartOffset = closes ? startOffsets.remove(callKey) : startOffsets.get(callKey);
-        if (signedStartOffset == 0 || !run.canEncode(Math.abs(signedStartOffset))) {
-            signedStartOffset = creates ? run.getLastOffset() : -run.getLastOffset();
+        IndexedLiveCalls.Call call = closes ? liveCalls.removeCall(callKey) : liveCalls.findCall(callKey);
+        if (call == null || !canEncode(call)) {
+            call = new IndexedLiveCalls.Call(
+                    callKey,
+                    creates ? run.getLastOffset() : -run.getLastOffset(),
+                    Math.clamp(scanner.getTimeMicros(), 0, IndexRun.MAX_START_MICROS),
+                    /* lastOffset= */ 0);
             if (!closes) {
-                startOffsets.put(callKey, signedStartOffset);
+                liveCalls.putCall(call);
             }
         }
-        startOffset = Math.abs(signedStartOffset);
-        run.addEventPosting(startOffset);
+        startOffset = Math.abs(call.signedStartOffset);
+        addEventPostings(call);
         // Earlier runs expire first, so only the run with the call's creation can rely on earlier postings.
-        if (mayAddValue || signedStartOffset < run.firstOffset) {
+        if (mayAddValue || call.signedStartOffset < run.firstOffset) {
             scanner.visitValues();
         }
         if (type == EventType.CALL_JOINED_VALUE) {
@@ -95,9 +85,23 @@ final class EventIndexer {
     }
 
     private void closeSource(long callKey) {
-        long sourceStartOffset = Math.abs(startOffsets.remove(callKey));
-        if (sourceStartOffset != 0 && run.canEncode(sourceStartOffset)) {
-            run.addEventPosting(sourceStartOffset);
+        IndexedLiveCalls.Call source = liveCalls.removeCall(callKey);
+        if (source != null && canEncode(source)) {
+            addEventPostings(source);
         }
+    }
+
+    private boolean canEncode(IndexedLiveCalls.Call call) {
+        return call.signedStartOffset != 0 && run.canEncode(Math.abs(call.signedStartOffset));
+    }
+
+    /** Each run repeats the start time, so that the position of a call outlasts its first event. */
+    private void addEventPostings(IndexedLiveCalls.Call call) {
+        run.addEventPosting(Math.abs(call.signedStartOffset));
+        if (call.lastOffset < run.firstOffset) {
+            run.addTimePostings(Math.abs(call.signedStartOffset), call.startMicros);
+        }
+        call.lastOffset = run.getLastOffset();
+        call.state = null;
     }
 }

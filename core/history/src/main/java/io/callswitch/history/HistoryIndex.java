@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * or a recovery of the feed it starts again at the retention floor.
  */
 final class HistoryIndex {
-    private static final long FORMAT_VERSION = 1;
+    private static final long FORMAT_VERSION = 2;
 
     /** Holds the format version, the generation, the last stored offset, and the calls that are live at that offset. */
     private static final String CHECKPOINT_NAME = "checkpoint";
@@ -29,7 +29,7 @@ final class HistoryIndex {
     private final int runPostingCount;
     private final List<StoredRun> storedRuns = new ArrayList<>();
     private final LongArrayList postingBuffer = new LongArrayList();
-    private EventIndexer indexer = new EventIndexer(new ActiveRun(1, postingBuffer));
+    private EventIndexer indexer = new EventIndexer(new ActiveRun(1, 0, postingBuffer));
     private @Nullable Generation generation;
     private long floorOffset;
 
@@ -56,6 +56,10 @@ final class HistoryIndex {
         List<IndexRun> runs = new ArrayList<>(storedRuns);
         runs.add(indexer.getRun());
         return runs;
+    }
+
+    IndexedLiveCalls getLiveCalls() {
+        return indexer.getLiveCalls();
     }
 
     boolean hasDirectory() {
@@ -88,9 +92,9 @@ final class HistoryIndex {
             storedRuns.add(StoredRun.writeRun(files, run));
             postingBuffer.clear();
             postingBuffer.addAll(createCheckpointHeader(run.getLastOffset()));
-            indexer.writeLiveCalls(postingBuffer);
+            getLiveCalls().writeCalls(postingBuffer);
             files.replaceFile(CHECKPOINT_NAME, postingBuffer);
-            indexer.setRun(new ActiveRun(run.getLastOffset() + 1, postingBuffer));
+            startRun(run.getLastOffset() + 1);
         }
     }
 
@@ -99,7 +103,11 @@ final class HistoryIndex {
         files.deleteFiles(names.stream().filter(CHECKPOINT_NAME::equals).toList());
         files.deleteFiles(names);
         storedRuns.clear();
-        indexer = new EventIndexer(new ActiveRun(floorOffset + 1, postingBuffer));
+        indexer = new EventIndexer(new ActiveRun(floorOffset + 1, 0, postingBuffer));
+    }
+
+    private void startRun(long firstOffset) {
+        indexer.setRun(new ActiveRun(firstOffset, getLiveCalls().findMaxStartMicros(), postingBuffer));
     }
 
     private boolean tryReadFiles() {
@@ -117,8 +125,8 @@ final class HistoryIndex {
             unusedNames.removeAll(storedRuns.getFirst().getFileNames());
         }
         files.deleteFiles(unusedNames);
-        indexer.setRun(new ActiveRun(lastOffset + 1, postingBuffer));
-        indexer.readLiveCalls(checkpoint.subList(CHECKPOINT_HEADER_SIZE, checkpoint.size()));
+        getLiveCalls().readCalls(checkpoint.subList(CHECKPOINT_HEADER_SIZE, checkpoint.size()));
+        startRun(lastOffset + 1);
         return true;
     }
 

@@ -11,6 +11,7 @@ import java.util.function.LongConsumer;
  * <ul>
  *   <li>A value posting has the bit 0, a value's hash and the call's distance.
  *   <li>An event posting has the bit 1, the call's distance and the event's index in the range.
+ *   <li>Two time postings have the form of event postings, and a half of the call's start time instead of the index.
  * </ul>
  *
  * The distance falls as the start offset rises, so sorted postings list the newest call first.
@@ -27,12 +28,24 @@ abstract class IndexRun {
     private static final long DISTANCE_MASK = (1L << DISTANCE_BITS) - 1;
     private static final long INDEX_MASK = (1L << INDEX_BITS) - 1;
 
+    /** Exceeds the index of every event. The values from here on are divided between the two time postings. */
+    private static final long FIRST_TIME_INDEX = 1L << 22;
+
+    private static final long TIME_RADIX = (INDEX_MASK - FIRST_TIME_INDEX) / 2;
+
+    /** The highest start time that postings can hold, in the year 2103. */
+    static final long MAX_START_MICROS = TIME_RADIX * TIME_RADIX - 1;
+
     final long firstOffset;
+
+    /** The highest start time of the calls that are live before {@code firstOffset}, or 0. */
+    final long maxEarlierStartMicros;
 
     /** The lowest and the highest time of each chunk. */
     final LongList chunkTimes;
 
-    IndexRun(long firstOffset, LongList chunkTimes) {
+    IndexRun(long firstOffset, long maxEarlierStartMicros, LongList chunkTimes) {
+        this.maxEarlierStartMicros = maxEarlierStartMicros;
         this.firstOffset = firstOffset;
         this.chunkTimes = chunkTimes;
     }
@@ -53,6 +66,34 @@ abstract class IndexRun {
 
     final long encodeEventPosting(long startOffset, long eventOffset) {
         return Long.MIN_VALUE | (toDistance(startOffset) << INDEX_BITS) | (eventOffset - firstOffset);
+    }
+
+    final void encodeTimePostings(long startOffset, long startMicros, LongList postings) {
+        long base = encodeEventPosting(startOffset, firstOffset) + FIRST_TIME_INDEX;
+        postings.add(base + startMicros / TIME_RADIX);
+        postings.add(base + TIME_RADIX + startMicros % TIME_RADIX);
+    }
+
+    /** Returns the start time of a call, or -1 if it has no event in this run. */
+    final long findStartMicros(long startOffset) {
+        if (startOffset > getLastOffset() || !canEncode(startOffset)) {
+            return -1;
+        }
+        long highBase = encodeEventPosting(startOffset, firstOffset) + FIRST_TIME_INDEX;
+        long lowBase = highBase + TIME_RADIX;
+        long highPosting = findPosting(highBase);
+        return highPosting < lowBase ? (highPosting - highBase) * TIME_RADIX + (findPosting(lowBase) - lowBase) : -1;
+    }
+
+    /** Returns the highest time of the chunks, up to {@code maxOffset}, that have a time before {@code toMicros}, or 0. */
+    final long findMaxTime(long toMicros, long maxOffset) {
+        long maxMicros = 0;
+        for (int chunk = 0; getChunkStart(chunk) <= Math.min(maxOffset, getLastOffset()); chunk++) {
+            if (chunkTimes.getLong(2 * chunk) < toMicros) {
+                maxMicros = Math.max(maxMicros, chunkTimes.getLong(2 * chunk + 1));
+            }
+        }
+        return maxMicros;
     }
 
     /** Returns the highest start offset, up to {@code maxStartOffset}, of a call that may have the value, or 0. */
@@ -77,7 +118,7 @@ abstract class IndexRun {
         if (startOffset <= getLastOffset() && canEncode(startOffset)) {
             long lowerBound = encodeEventPosting(startOffset, firstOffset);
             for (long posting = findPosting(lowerBound);
-                    posting <= (lowerBound | INDEX_MASK);
+                    posting < lowerBound + FIRST_TIME_INDEX;
                     posting = findPosting(posting + 1)) {
                 consumer.accept(firstOffset + (posting & INDEX_MASK));
             }

@@ -2,6 +2,8 @@ package io.callswitch.history;
 
 import io.callswitch.feed.EventBatch;
 import io.callswitch.feed.FeedReplica;
+import io.callswitch.feed.LiveCallsSnapshot;
+import io.callswitch.protocol.ErrorCode;
 import io.callswitch.protocol.Result;
 import io.callswitch.runtime.Scheduler;
 import java.util.ArrayDeque;
@@ -12,6 +14,7 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Finds one page of calls. It alternates between taking candidates from the index and reading their events. */
 final class PageSearch extends Search<CallPage> {
@@ -28,16 +31,18 @@ final class PageSearch extends Search<CallPage> {
     private static final int MAX_BUFFER_BYTES = 4 << 20;
 
     private static final int TYPICAL_EVENT_BYTES = 400;
+    private static final int MAX_SNAPSHOTS = 8;
     private static final int MAX_PAGE_BYTES = 4 << 20;
     private static final long MAX_DURATION_MICROS = 2_000_000;
 
     private final CallQuery query;
     private final List<CallSummary> calls = new ArrayList<>();
     private long pageBytes;
+    private int snapshotCount;
     private long deadlineMicros;
 
     private List<CallMatcher> matchers = List.of();
-    private long nextCursor;
+    private @Nullable CallPosition nextCursor;
 
     /** Ascending by offset. */
     private final Deque<UnreadEvent> unreadEvents = new ArrayDeque<>();
@@ -56,12 +61,15 @@ final class PageSearch extends Search<CallPage> {
             Consumer<Result<CallPage>> callback) {
         super(core, feed, updater, callback);
         this.query = query;
-        nextCursor = query.cursor();
     }
 
-    void start() {
+    /** Unless {@code timeCursorsSupported} by all gateways, a first page sorts by offset. */
+    void start(boolean timeCursorsSupported) {
         deadlineMicros = core.getMonotonicMicros() + MAX_DURATION_MICROS;
-        findCandidates();
+        findCandidates(
+                timeCursorsSupported || !query.cursor().equals(CallQuery.FIRST_PAGE)
+                        ? query.cursor()
+                        : new CallPosition(CallPosition.OFFSET_ORDER, Long.MAX_VALUE));
     }
 
     /** Returns the size of the events that are read and not yet decoded. */
@@ -69,11 +77,41 @@ final class PageSearch extends Search<CallPage> {
         return bufferBytes;
     }
 
-    private void findCandidates() {
-        long cursor = nextCursor;
+    private void findCandidates(CallPosition cursor) {
         // One more call than the page holds shows whether there is another page.
         int maxCount = Math.clamp(query.limit() - calls.size() + 1L, MIN_CANDIDATES, MAX_CANDIDATES);
-        readIndex(index -> Candidates.findCalls(index, query, cursor, maxCount), this::verifyCandidates);
+        runScan(new CandidateScan(query, cursor, maxCount), null);
+    }
+
+    /** One task applies {@code snapshot} and runs the step, so that no further call expires between them. */
+    private void runScan(CandidateScan scan, @Nullable LiveCallsSnapshot snapshot) {
+        boolean overdue = core.getMonotonicMicros() >= deadlineMicros;
+        readIndex(
+                index -> {
+                    if (snapshot != null && offsets.toStored(snapshot.offset()) <= index.getLastOffset()) {
+                        index.getLiveCalls()
+                                .applySnapshot(
+                                        snapshot.calls(), offsets.toStored(snapshot.offset()), index.getFloorOffset());
+                    }
+                    return scan.runStep(index, overdue);
+                },
+                outcome -> {
+                    switch (outcome) {
+                        case Candidates candidates -> verifyCandidates(candidates);
+                        case CandidateScan.Pending.NEEDS_STEP -> runScan(scan, null);
+                        case CandidateScan.Pending.NEEDS_SNAPSHOT -> readSnapshot(scan);
+                    }
+                });
+    }
+
+    private void readSnapshot(CandidateScan scan) {
+        if (++snapshotCount > MAX_SNAPSHOTS) {
+            finishSearch(
+                    Result.ofError(ErrorCode.UNAVAILABLE, "The events of live calls kept expiring during the search."));
+            return;
+        }
+        feed.readAllLiveCallsOnce(result ->
+                continueSearch(result, snapshot -> updater.waitForIndex(() -> runScan(scan, snapshot))));
     }
 
     private void verifyCandidates(Candidates candidates) {
@@ -81,7 +119,7 @@ final class PageSearch extends Search<CallPage> {
         matchers = new ArrayList<>();
         List<UnreadEvent> events = new ArrayList<>();
         for (Candidates.Call call : candidates.calls()) {
-            var matcher = new CallMatcher(query, call.startOffset());
+            CallMatcher matcher = call.matcher();
             matchers.add(matcher);
             call.eventOffsets().forEach((long offset) -> events.add(new UnreadEvent(offset, matcher)));
         }
@@ -161,17 +199,17 @@ final class PageSearch extends Search<CallPage> {
         for (CallMatcher matcher : matchers) {
             if (matcher.matchesQuery()) {
                 if (calls.size() == query.limit() || pageBytes >= MAX_PAGE_BYTES) {
-                    finishSearch(Result.of(new CallPage(calls, matcher.startOffset)));
+                    finishSearch(Result.of(new CallPage(calls, matcher.position)));
                     return;
                 }
                 calls.add(matcher.summary);
                 pageBytes += matcher.summary.countBytes();
             }
         }
-        if (nextCursor == 0 || core.getMonotonicMicros() >= deadlineMicros) {
+        if (nextCursor == null || core.getMonotonicMicros() >= deadlineMicros) {
             finishSearch(Result.of(new CallPage(calls, nextCursor)));
         } else {
-            findCandidates();
+            findCandidates(nextCursor);
         }
     }
 }

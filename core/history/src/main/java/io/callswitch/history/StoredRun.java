@@ -9,6 +9,7 @@ import java.util.List;
 final class StoredRun extends IndexRun {
     private static final String SUMMARY_SUFFIX = ".summary";
     private static final String POSTINGS_SUFFIX = ".postings";
+    private static final int SUMMARY_HEADER_SIZE = 3;
 
     private final IndexFiles files;
     private final long lastOffset;
@@ -16,8 +17,13 @@ final class StoredRun extends IndexRun {
     private final long[] pageLastPostings;
 
     private StoredRun(
-            IndexFiles files, long firstOffset, long lastOffset, LongList chunkTimes, long[] pageLastPostings) {
-        super(firstOffset, chunkTimes);
+            IndexFiles files,
+            long firstOffset,
+            long lastOffset,
+            long maxEarlierStartMicros,
+            LongList chunkTimes,
+            long[] pageLastPostings) {
+        super(firstOffset, maxEarlierStartMicros, chunkTimes);
         this.files = files;
         this.lastOffset = lastOffset;
         this.pageLastPostings = pageLastPostings;
@@ -30,22 +36,29 @@ final class StoredRun extends IndexRun {
         Arrays.setAll(
                 pageLastPostings,
                 page -> postings.getLong(Math.min((page + 1) * IndexFiles.PAGE_VALUES, postings.size()) - 1));
-        var summary = LongArrayList.of(run.firstOffset, run.chunkTimes.size());
+        var summary = LongArrayList.of(run.firstOffset, run.chunkTimes.size(), run.maxEarlierStartMicros);
         summary.addAll(run.chunkTimes);
         summary.addElements(summary.size(), pageLastPostings);
         files.writeFile(run.getLastOffset() + POSTINGS_SUFFIX, postings);
         files.writeFile(run.getLastOffset() + SUMMARY_SUFFIX, summary);
-        return new StoredRun(files, run.firstOffset, run.getLastOffset(), run.chunkTimes, pageLastPostings);
+        return new StoredRun(
+                files,
+                run.firstOffset,
+                run.getLastOffset(),
+                run.maxEarlierStartMicros,
+                run.chunkTimes,
+                pageLastPostings);
     }
 
     static StoredRun readRun(IndexFiles files, long lastOffset) {
         LongList summary = files.readFile(lastOffset + SUMMARY_SUFFIX);
-        int timesEnd = 2 + (int) summary.getLong(1);
+        int timesEnd = SUMMARY_HEADER_SIZE + (int) summary.getLong(1);
         return new StoredRun(
                 files,
                 summary.getLong(0),
                 lastOffset,
-                new LongArrayList(summary.subList(2, timesEnd)),
+                summary.getLong(2),
+                new LongArrayList(summary.subList(SUMMARY_HEADER_SIZE, timesEnd)),
                 summary.subList(timesEnd, summary.size()).toLongArray());
     }
 

@@ -27,7 +27,7 @@ final class EncodedCall {
         Event.INTERACTION_ID_FIELD_NUMBER, Event.AGENT_IDS_FIELD_NUMBER, Event.QUEUE_FIELD_NUMBER
     };
 
-    /** Lowest for the oldest call: the offset of the first event, or a lower number for a call of a checkpoint. */
+    /** Orders calls with one start time: the offset of the first event, or a lower number for a call of a checkpoint. */
     private final long creationOrder;
 
     private final long callKey;
@@ -36,6 +36,10 @@ final class EncodedCall {
     private int size;
     private long epoch;
     private long timeMicros;
+
+    /** The time of the first event, or 0 if a checkpoint lacked it. */
+    private long startMicros;
+
     private String owner = "";
 
     /** A Bloom filter of every agent id, queue and interaction id that the call has had. */
@@ -54,12 +58,17 @@ final class EncodedCall {
         setState(stored.getState());
         epoch = stored.getEpoch();
         timeMicros = stored.getTimeMicros();
+        startMicros = stored.getStartMicros();
         owner = stored.getOwner();
         keyBits = stored.getKeyBits();
     }
 
     String getCallId() {
         return CallKeys.toCallId(callKey);
+    }
+
+    long getStartMicros() {
+        return startMicros;
     }
 
     long getCreationOrder() {
@@ -69,6 +78,7 @@ final class EncodedCall {
     /** Returns false if events before {@code event} are missing. The first event must hold the whole state. */
     boolean applyEvent(WireMessage event) {
         if (size == 0) {
+            startMicros = event.getLong(Event.TIME_MICROS_FIELD_NUMBER);
             setState(event.getContent(Event.CALL_FIELD_NUMBER));
         } else {
             var call =
@@ -125,6 +135,7 @@ final class EncodedCall {
                 .setState(UnsafeByteOperations.unsafeWrap(buffer, 0, size))
                 .setEpoch(epoch)
                 .setTimeMicros(timeMicros)
+                .setStartMicros(startMicros)
                 .setOwner(owner)
                 .setKeyBits(keyBits);
     }

@@ -113,7 +113,8 @@ final class EncodedCalls {
         return partitions.stream()
                 .flatMap(partition -> partition.values().stream())
                 .filter(callFilter)
-                .sorted(Comparator.comparingLong(EncodedCall::getCreationOrder))
+                .sorted(Comparator.comparingLong(EncodedCall::getStartMicros)
+                        .thenComparingLong(EncodedCall::getCreationOrder))
                 .toList();
     }
 

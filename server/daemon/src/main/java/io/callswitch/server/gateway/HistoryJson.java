@@ -2,6 +2,7 @@ package io.callswitch.server.gateway;
 
 import io.callswitch.calls.HangupCause;
 import io.callswitch.history.CallPage;
+import io.callswitch.history.CallPosition;
 import io.callswitch.history.CallSummary;
 import io.callswitch.protocol.proto.Bill;
 import io.callswitch.protocol.proto.Event;
@@ -25,9 +26,9 @@ final class HistoryJson {
 
     static JsonArrayResponse.Body<CallSummary> createPageBody(CallPage page) {
         Consumer<JsonGenerator> propertyWriter = generator -> {
-            generator.writeBooleanProperty("has_more", page.nextCursor() != 0);
-            writeOptionalString(
-                    generator, "next_after", page.nextCursor() == 0 ? "" : Long.toString(page.nextCursor()));
+            CallPosition cursor = page.nextCursor();
+            generator.writeBooleanProperty("has_more", cursor != null);
+            writeOptionalString(generator, "next_after", cursor == null ? "" : cursor.formatCursor());
         };
         return new JsonArrayResponse.Body<>(
                 propertyWriter,

@@ -1,6 +1,7 @@
 package io.callswitch.server.gateway;
 
 import io.callswitch.history.CallHistory;
+import io.callswitch.history.CallPosition;
 import io.callswitch.history.CallQuery;
 import io.callswitch.history.SearchField;
 import io.callswitch.protocol.proto.Scope;
@@ -47,7 +48,7 @@ record HistoryRoutes(CallHistory history, JsonArrayResponse.Factory responses) {
                 values,
                 Inputs.parseQueryTime(exchange, "from_time").orElse(CallQuery.NO_FROM_TIME),
                 Inputs.parseQueryTime(exchange, "to_time").orElse(CallQuery.NO_TO_TIME),
-                Inputs.parseQueryInteger(exchange, "after", 1, Long.MAX_VALUE).orElse(CallQuery.FIRST_PAGE),
+                parseCursor(exchange),
                 (int) Inputs.parseQueryInteger(exchange, "limit", 1, MAX_PAGE_SIZE)
                         .orElse(DEFAULT_PAGE_SIZE));
         if (query.fromMicros() > query.toMicros()) {
@@ -57,6 +58,15 @@ record HistoryRoutes(CallHistory history, JsonArrayResponse.Factory responses) {
                 exchange.getPrincipal().application(),
                 query,
                 responses.createResponder(exchange, HistoryJson::createPageBody));
+    }
+
+    private static CallPosition parseCursor(Exchange exchange) {
+        String cursor = exchange.getQueryParameter("after");
+        return cursor == null
+                ? CallQuery.FIRST_PAGE
+                : CallPosition.parseCursor(cursor)
+                        .orElseThrow(
+                                () -> Inputs.createInvalidRequest("\"after\" must be the \"next_after\" of a page."));
     }
 
     /** Ignoring an unknown, repeated or empty parameter would widen the search. */
