@@ -11,6 +11,7 @@ import io.callswitch.replication.ReplicationCluster;
 import io.callswitch.replication.ReplicationSettings;
 import io.callswitch.replication.StateMachine;
 import io.callswitch.runtime.DiskBudget;
+import io.callswitch.runtime.Environment;
 import io.callswitch.storage.StorageSettings;
 import io.callswitch.testkit.SimulatedMachine;
 import io.callswitch.testkit.Simulation;
@@ -20,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
 /** Feed replicas on real replication in a simulation. It checks that an offset has one event on every replica, always. */
@@ -35,6 +37,9 @@ final class FeedCluster {
 
     /** The event at each offset, from 1. */
     final List<ByteString> appliedEvents = new ArrayList<>();
+
+    /** Applies to the replicas that start from now on. */
+    UnaryOperator<Environment> environmentWrapper = UnaryOperator.identity();
 
     private final Map<String, FeedReplica> feeds = new HashMap<>();
     private final Map<String, StateMachine> stateMachines = new HashMap<>();
@@ -56,7 +61,7 @@ final class FeedCluster {
         nodes = new ReplicationCluster(
                 simulation, nodeIds, ReplicationSettings.createSmall(), StorageSettings.createSmall(), node -> {
                     var feed = new FeedReplica(
-                            node.environment(),
+                            environmentWrapper.apply(node.environment()),
                             node.replication(),
                             settings,
                             view,

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.callswitch.feed.proto.Filter;
 import io.callswitch.protocol.ErrorCode;
+import io.callswitch.testing.ExpectedFailure;
 import org.junit.jupiter.api.Test;
 
 class LiveCallsTest {
@@ -60,6 +61,42 @@ class LiveCallsTest {
 
         assertSnapshot(cluster);
         assertThat(cluster.getMetric(NODE_ID, "feed_copied_checkpoints")).isOne();
+    }
+
+    @Test
+    void answersAQueryThatNeedsMoreSegmentsThanOneReplayOpens() {
+        var cluster = new FeedCluster(
+                1, FeedCluster.SMALL_SETTINGS.withSizes(1024, 256, 2048, 2048), 1, 0, /* servesSnapshots= */ false);
+        var disk = cluster.getMachine(NODE_ID).getDisk();
+        while (disk.listDirectory("events").size() < 1000) {
+            for (int index = 0; index < 500; index++) {
+                cluster.script.endCall(cluster.script.createCall(0));
+            }
+            cluster.publishRandomActions(5);
+        }
+        cluster.getMachine(NODE_ID).crash();
+        disk.listFiles().stream().filter(path -> path.endsWith(".calls")).forEach(disk::delete);
+        cluster.startNodes();
+
+        assertSnapshot(cluster);
+    }
+
+    @Test
+    @ExpectedFailure(bug = "J26", message = "busy workers")
+    void firstSnapshotLeavesACoreForDelivery() {
+        int gatewayCoreCount = 4;
+        var cluster = new FeedCluster(1, FeedCluster.SMALL_SETTINGS, 1, 0, /* servesSnapshots= */ false);
+        cluster.publishRandomActions(1000);
+        cluster.getMachine(NODE_ID).crash();
+        var counter = new BusyWorkerCounter();
+        cluster.environmentWrapper = counter::wrapEnvironment;
+        cluster.startNodes();
+        cluster.simulation.runFor(5_000_000);
+        assertThat(counter.takeMaxBusyCount()).isLessThan(gatewayCoreCount);
+
+        assertSnapshot(cluster);
+
+        assertThat(counter.takeMaxBusyCount()).as("busy workers").isLessThan(gatewayCoreCount);
     }
 
     private static void assertSnapshot(FeedCluster cluster) {

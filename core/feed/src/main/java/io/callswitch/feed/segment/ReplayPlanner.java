@@ -24,8 +24,10 @@ public final class ReplayPlanner {
     private static final int STORED_TO_EXPIRED_BYTES_RATIO = 8;
 
     private static final int DISTANCE_FACTOR_WITHOUT_SNAPSHOTS = 8;
-    /** A replay holds a descriptor for each segment of up to twice this distance. A node reserves at least 512. */
     static final int MAX_DISTANCE_SEGMENTS = 128;
+
+    /** A replay holds a descriptor for each of its segments. A node reserves at least 512. */
+    private static final int MAX_REPLAY_SEGMENTS = 2 * MAX_DISTANCE_SEGMENTS;
 
     private final SegmentRun run;
     private final SegmentDirectory directory;
@@ -86,26 +88,29 @@ public final class ReplayPlanner {
         return 0;
     }
 
-    /** Opens the files that lead to {@code lastOffset} from {@code current}, or from a checkpoint if that is nearer. */
+    /**
+     * Opens the files that lead to {@code lastOffset} from {@code current}, or from a checkpoint if that is nearer. If they are too many,
+     * the replay ends earlier, at the end of a sealed segment.
+     */
     public Replay planReplay(@Nullable Position current, long lastOffset) {
         long checkpointOffset = checkpoints.findFloor(lastOffset + 1);
         if (checkpointOffset < run.getFirstOffset()) {
             throw discardFirstCheckpoint();
         }
-        replayedOffset = lastOffset;
-        var end = new Position(run.getVersion(), lastOffset);
-        if (current != null
-                && current.logVersion() == end.logVersion()
-                && current.offset() >= checkpointOffset - 1
-                && current.offset() <= lastOffset) {
-            return new Replay(current, end, /* continues= */ true, null, openParts(current.offset(), lastOffset));
-        }
+        long version = run.getVersion();
+        long currentOffset = current != null && current.logVersion() == version ? current.offset() : -1;
+        boolean continues = currentOffset >= checkpointOffset - 1 && currentOffset <= lastOffset;
+        long startOffset = continues ? currentOffset : checkpointOffset - 1;
+        List<Segment> segments = run.getSegmentsAfter(startOffset);
+        replayedOffset = segments.size() > MAX_REPLAY_SEGMENTS
+                ? Math.min(lastOffset, segments.get(MAX_REPLAY_SEGMENTS - 1).getLastOffset())
+                : lastOffset;
         return new Replay(
-                new Position(end.logVersion(), checkpointOffset - 1),
-                end,
-                /* continues= */ false,
-                checkpoints.openFile(checkpointOffset),
-                openParts(checkpointOffset - 1, lastOffset));
+                new Position(version, startOffset),
+                new Position(version, replayedOffset),
+                continues,
+                continues ? null : checkpoints.openFile(checkpointOffset),
+                openParts(startOffset, replayedOffset));
     }
 
     /** Installs the file that {@link Projection#writeCheckpoint} wrote after {@code replay}. */

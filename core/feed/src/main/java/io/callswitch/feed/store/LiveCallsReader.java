@@ -173,10 +173,14 @@ final class LiveCallsReader {
     private void startQueries() {
         running = true;
         checkpointRanLast = false;
-        Replay.Position current = position;
         List<Query> queries = waitingQueries;
         answeringQueries = !queries.isEmpty();
         waitingQueries = new ArrayList<>();
+        replayForQueries(queries);
+    }
+
+    private void replayForQueries(List<Query> queries) {
+        Replay.Position current = position;
         store.read(log -> planQueries(log, current, queries), result -> {
             switch (result) {
                 case Result.Success<QueryPlan>(var plan) ->
@@ -190,6 +194,10 @@ final class LiveCallsReader {
     }
 
     private void answerQueries(List<Query> queries, QueryPlan plan) {
+        if (plan.replay().getEnd().offset() < plan.lastOffset()) {
+            replayForQueries(queries);
+            return;
+        }
         for (int index = 0; index < queries.size(); index++) {
             Query query = queries.get(index);
             Descendants descendants = plan.descendants().get(index);
@@ -273,7 +281,8 @@ final class LiveCallsReader {
         List<Descendants> descendants = queries.stream()
                 .map(query -> log.findDescendants(query.filter(), log.getLastOffset()))
                 .toList();
-        return new QueryPlan(log.getPlanner().planReplay(current, log.getLastOffset()), descendants);
+        return new QueryPlan(
+                log.getPlanner().planReplay(current, log.getLastOffset()), log.getLastOffset(), descendants);
     }
 
     private record ReplayJob(Replay replay, Runnable onSuccess, Runnable onDamage) {}
@@ -282,6 +291,6 @@ final class LiveCallsReader {
 
     private record Query(Filter filter, Consumer<Result<LiveCallsSnapshot>> callback) {}
 
-    /** {@code descendants} has one element for each query. */
-    private record QueryPlan(Replay replay, List<Descendants> descendants) {}
+    /** {@code descendants} has one element for each query, at {@code lastOffset}. */
+    private record QueryPlan(Replay replay, long lastOffset, List<Descendants> descendants) {}
 }

@@ -16,7 +16,6 @@ import io.callswitch.feed.proto.Filter;
 import io.callswitch.protocol.ProblemException;
 import io.callswitch.protocol.proto.Event;
 import io.callswitch.protocol.proto.EventType;
-import io.callswitch.testing.ExpectedFailure;
 import io.callswitch.testkit.SimulatedDisk;
 import io.callswitch.testkit.SimulatedMachine;
 import io.callswitch.testkit.Simulation;
@@ -414,7 +413,6 @@ class SegmentLogTest {
     }
 
     @Test
-    @ExpectedFailure(bug = "J21", message = "open files of the replay")
     void keepsReplayWithinDescriptorReserveIfCheckpointIsOverdue() {
         int reservedDescriptorCount = 512;
         var counter = new OpenFileCounter();
@@ -494,10 +492,17 @@ class SegmentLogTest {
 
     /** Returns false if the replay met damage, which the log has then handled. */
     private static boolean replayAll(SegmentLog log, Projection projection) {
-        Replay replay = log.getPlanner().planReplay(null, log.getLastOffset());
-        Optional<Projection.Damage> damage = projection.runReplay(replay, Integer.MAX_VALUE);
-        damage.ifPresent(found -> log.getPlanner().handleDamage(replay, found));
-        return damage.isEmpty();
+        Replay.Position position = null;
+        do {
+            Replay replay = log.getPlanner().planReplay(position, log.getLastOffset());
+            Optional<Projection.Damage> damage = projection.runReplay(replay, Integer.MAX_VALUE);
+            if (damage.isPresent()) {
+                log.getPlanner().handleDamage(replay, damage.get());
+                return false;
+            }
+            position = replay.getEnd();
+        } while (position.offset() < log.getLastOffset());
+        return true;
     }
 
     private static List<LiveCall> findAllCalls(Projection projection) {
