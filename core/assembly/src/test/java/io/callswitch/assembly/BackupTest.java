@@ -157,7 +157,7 @@ class BackupTest {
             long epoch = openSubscription(key).consumerEpoch;
             long offset = getFeed().getFloorOffset() + ackedCounts.get(partition);
             cluster.<Subscription>waitForValue(
-                    callback -> subscriptions.acknowledge(key, epoch, offset, LongList.of(), callback));
+                    callback -> subscriptions.acknowledge(key, epoch, offset, 0, LongList.of(), callback));
         }
         runBackup();
 

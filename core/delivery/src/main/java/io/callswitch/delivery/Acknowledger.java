@@ -158,7 +158,7 @@ final class Acknowledger {
             saver.addAcknowledgment(batch.getLast().acknowledgment());
         }
         context.metrics().ackSaves.increment();
-        saver.start();
+        saver.start(context.unmatchedRanges());
     }
 
     private void finishSave(RequestQueue queue, List<Request> batch, Result<Subscription> result) {

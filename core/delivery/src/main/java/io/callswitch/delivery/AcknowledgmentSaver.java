@@ -35,6 +35,11 @@ final class AcknowledgmentSaver {
     /** The highest of {@link #requestedOffsets} in the feed's current numbering. */
     private long throughOffset;
 
+    private long maxRequestedOffset;
+
+    /** The number of consecutive events through {@link #maxRequestedOffset} that do not match. */
+    private long unmatchedEventCount;
+
     private boolean sentByConsumer;
 
     AcknowledgmentSaver(
@@ -60,9 +65,15 @@ final class AcknowledgmentSaver {
         }
     }
 
-    void start() {
-        feedClient.<Subscription>callFeed(
-                this::saveOrRead, sequences.isEmpty() ? this::advanceCursor : this::findOffsets, this::reportFailure);
+    void start(UnmatchedRangeTable unmatchedRanges) {
+        maxRequestedOffset = requestedOffsets.longStream().max().orElse(0);
+        unmatchedRanges.countUnmatchedEvents(consumerEpoch, maxRequestedOffset, feedClient.loop(), eventCount -> {
+            unmatchedEventCount = eventCount;
+            feedClient.<Subscription>callFeed(
+                    this::saveOrRead,
+                    sequences.isEmpty() ? this::advanceCursor : this::findOffsets,
+                    this::reportFailure);
+        });
     }
 
     /** Runs on the core thread. */
@@ -79,7 +90,14 @@ final class AcknowledgmentSaver {
             throughOffset = Math.max(throughOffset, feed.translateOffset(offset));
         }
         if (sequences.isEmpty() && sentByConsumer) {
-            feed.getSubscriptions().acknowledge(key, consumerEpoch, throughOffset, LongList.of(), onFinished);
+            feed.getSubscriptions()
+                    .acknowledge(
+                            key,
+                            consumerEpoch,
+                            throughOffset,
+                            throughOffset == maxRequestedOffset ? unmatchedEventCount : 0,
+                            LongList.of(),
+                            onFinished);
         } else {
             // The read also brings this replica up to the events that the consumer received from another one.
             feed.getSubscriptions().get(key, onFinished);
@@ -173,7 +191,7 @@ final class AcknowledgmentSaver {
     private void saveOffsets(
             long cursor, LongList offsets, Consumer<Subscription> onSuccess, Consumer<Problem> onFailure) {
         feedClient.callFeed(
-                (feed, onSaved) -> feed.getSubscriptions().acknowledge(key, consumerEpoch, cursor, offsets, onSaved),
+                (feed, onSaved) -> feed.getSubscriptions().acknowledge(key, consumerEpoch, cursor, 0, offsets, onSaved),
                 onSuccess,
                 onFailure);
     }

@@ -23,6 +23,7 @@ public final class EventStream {
     private final StreamRequest request;
     private final StreamSink sink;
     private final StreamCost cost = new StreamCost();
+    private final UnmatchedRanges unmatchedRanges = new UnmatchedRanges(this::getScannedOffset);
     private final StreamBacklogReader backlogReader;
     private final SubscriptionFollower follower;
     private final HeartbeatTimer heartbeatTimer;
@@ -69,6 +70,7 @@ public final class EventStream {
         if (state != StreamState.CLOSED) {
             setState(StreamState.CLOSED);
             heartbeatTimer.cancel();
+            loop.getContext().unmatchedRanges().scheduleRemoval(consumerEpoch);
             if (releaseFilter != null) {
                 releaseFilter.run();
             }
@@ -109,6 +111,10 @@ public final class EventStream {
 
     StreamSink getSink() {
         return sink;
+    }
+
+    UnmatchedRanges getUnmatchedRanges() {
+        return unmatchedRanges;
     }
 
     StreamCost getCost() {
@@ -216,6 +222,10 @@ public final class EventStream {
         this.consumerEpoch = consumerEpoch;
         position = afterOffset;
         startOffset = afterOffset;
+        unmatchedRanges.recordPossibleMatch(afterOffset);
+        if (consumerEpoch != 0 && !sendsAllEvents()) {
+            loop.getContext().unmatchedRanges().addRanges(consumerEpoch, getScheduler(), unmatchedRanges);
+        }
         sink.sendReady(consumerEpoch, afterOffset);
         heartbeatTimer.restart();
         startCatchUp();
@@ -264,6 +274,9 @@ public final class EventStream {
     void setAckedOffsets(AckedOffsets acked) {
         boolean wasAtAckLimit = isAtAckLimit();
         this.acked = acked;
+        if (acked.getHighestOffset() > getScannedOffset()) {
+            unmatchedRanges.recordPossibleMatch(acked.getHighestOffset());
+        }
         if (acked.expired() && isAtAckLimit()) {
             // An acknowledgment of a call cannot find an expired event, so the pause would never end.
             closeWithProblem(new Problem(
@@ -375,6 +388,7 @@ public final class EventStream {
     private void recordSend(List<FeedEvent> events, long nowMicros) {
         int eventCount = events.size();
         lastSentOffset = events.getLast().getOffset();
+        unmatchedRanges.recordPossibleMatch(lastSentOffset);
         if (gate != null) {
             gate.scheduleAckRequest();
         }
@@ -401,6 +415,7 @@ public final class EventStream {
         if (sink.isWritable() && isStandby()) {
             sink.sendStandby();
         } else if (sink.isWritable()) {
+            unmatchedRanges.recordAnnouncement();
             sink.sendHeartbeat(getScannedOffset());
         }
         advanceCursorIfPaused();
@@ -437,6 +452,7 @@ public final class EventStream {
     void scanPage(EventPage page, ScanBudget budget, List<FeedEvent> matches) {
         position = page.scanEvents(
                 position, Math.min(getAckLimit(), getBarrierLimit()), matcher, partition, budget, event -> {
+                    unmatchedRanges.recordPossibleMatch(event.getOffset());
                     if (isUnsent(event)) {
                         matches.add(event);
                         budget.chargeSend(event.getJson().length);

@@ -36,9 +36,10 @@ public final class Gateway {
         registry = new StreamRegistry(core, feed, this::closeStreams, this::drainStreams);
         metrics = new DeliveryMetrics(environment.metrics());
         var limits = new GatewayLimits();
+        var unmatchedRanges = new UnmatchedRangeTable();
         loops = schedulers.stream()
-                .map(scheduler ->
-                        new LoopContext(scheduler, new FeedClient(feed, core, scheduler), settings, limits, metrics))
+                .map(scheduler -> new LoopContext(
+                        scheduler, new FeedClient(feed, core, scheduler), settings, limits, unmatchedRanges, metrics))
                 .map(context -> new DeliveryLoop(context, registry, feed.getEndOffset()))
                 .toList();
         queries = new CallQueries(core, feed, settings, metrics);

@@ -8,6 +8,7 @@ record LoopContext(
         FeedClient feedClient,
         DeliverySettings settings,
         GatewayLimits limits,
+        UnmatchedRangeTable unmatchedRanges,
         DeliveryMetrics metrics) {
     /** Returns this loop's current part of a limit that applies to the whole gateway. */
     int divideLimit(int gatewayLimit) {

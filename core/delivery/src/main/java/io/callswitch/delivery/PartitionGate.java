@@ -70,6 +70,7 @@ final class PartitionGate {
         long offset = Math.min(awaitedOffset, stream.getScannedOffset());
         if (stream.isStarted() && offset > requestedOffset) {
             requestedOffset = offset;
+            stream.getUnmatchedRanges().recordAnnouncement();
             sink.sendAckRequest(offset);
         }
     }

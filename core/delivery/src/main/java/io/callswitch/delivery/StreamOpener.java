@@ -1,5 +1,6 @@
 package io.callswitch.delivery;
 
+import io.callswitch.delivery.filter.Filters;
 import io.callswitch.feed.ConnectCondition;
 import io.callswitch.feed.ConsumerIdentity;
 import io.callswitch.feed.Feed;
@@ -108,8 +109,13 @@ final class StreamOpener {
             stream.assignPartition(subscription);
         }
         long cursor = subscription.ackedOffset();
-        // Other consumers have processed the events that were acknowledged while a standby waited.
-        long afterOffset = Math.max(view.bounds().requestedOffset().orElse(cursor), stream.isStandby() ? cursor : 0);
+        long requestedOffset = view.bounds().requestedOffset().orElse(cursor);
+        // Other consumers have processed the events that were acknowledged while a standby waited. Events that do not
+        // match may have expired.
+        boolean skipsToCursor = stream.isStandby()
+                || (requestedOffset >= cursor - subscription.unmatchedEventCount()
+                        && !view.bounds().offsetLost());
+        long afterOffset = Math.max(requestedOffset, skipsToCursor ? cursor : 0);
         if (!checkBounds(afterOffset, view.bounds()) || !stream.reserveFilter(subscription.filter())) {
             return;
         }
@@ -130,23 +136,49 @@ final class StreamOpener {
                                 .formatted(afterOffset, cursor, unmatchedThrough + 1)));
             }
         };
-        long scanOffset = findScanOffset(subscription, afterOffset);
-        var processed = new AckedOffsets(scanOffset, LongList.of(), /* expired= */ false);
+        searchMatch(subscription, findScanOffset(subscription, afterOffset), cursor, onScanned, this::refuseStream);
+    }
+
+    /** Lets the stream's first acknowledgment extend the subscription's count of unmatched events. The stream does not wait for this. */
+    private void scanSkippedEvents(Subscription subscription, long startOffset) {
+        long cursor = subscription.ackedOffset();
+        if (!(Filters.isEmpty(subscription.filter())
+                        && Partition.of(subscription).hasAllShards())
+                && loop.getContext()
+                        .unmatchedRanges()
+                        .tryStartScan(startOffset - cursor, loop.getScheduler().getMonotonicMicros())) {
+            LongConsumer onScanned = unmatchedThrough -> {
+                if (unmatchedThrough == startOffset) {
+                    stream.getUnmatchedRanges().recordPrecedingRange(cursor, startOffset);
+                }
+            };
+            searchMatch(subscription, cursor, startOffset, onScanned, _ -> {});
+        }
+    }
+
+    /** Runs a {@link MatchSearch} over the events in ({@code afterOffset}, {@code limitOffset}]. */
+    private void searchMatch(
+            Subscription subscription,
+            long afterOffset,
+            long limitOffset,
+            LongConsumer onSuccess,
+            Consumer<Problem> onFailure) {
+        String application = request.source().application();
         feedClient.createMatcher(
-                durable.application(),
+                application,
                 subscription.filter(),
-                scanOffset,
+                afterOffset,
                 matcher -> loop.getCatchUp()
                         .addReader(new MatchSearch(
-                                durable.application(),
+                                application,
                                 matcher,
                                 Partition.of(subscription),
-                                processed,
-                                cursor,
+                                new AckedOffsets(afterOffset, LongList.of(), /* expired= */ false),
+                                limitOffset,
                                 stream::isClosed,
-                                onScanned,
-                                this::refuseStream)),
-                this::refuseStream);
+                                onSuccess,
+                                onFailure)),
+                onFailure);
     }
 
     private long findScanOffset(Subscription subscription, long afterOffset) {
@@ -199,6 +231,7 @@ final class StreamOpener {
         long epoch = view.subscription().consumerEpoch();
         if (view.connected()) {
             startStream(view.subscription().filter(), epoch, afterOffset);
+            scanSkippedEvents(view.subscription(), afterOffset);
         } else if (!stream.isClosed()) {
             long maxCursor =
                     view.bounds().requestedOffset().isPresent() && !stream.isStandby() ? afterOffset : Long.MAX_VALUE;

@@ -283,11 +283,13 @@ final class InMemoryFeed implements Feed, Subscriptions {
             SubscriptionKey key,
             long consumerEpoch,
             long throughOffset,
+            long unmatchedEventCount,
             LongList offsets,
             Consumer<Result<Subscription>> callback) {
         var acknowledge = Operation.Acknowledge.newBuilder()
                 .setConsumerEpoch(consumerEpoch)
                 .setThroughOffset(throughOffset)
+                .setUnmatchedEventCount(unmatchedEventCount)
                 .addAllOffsets(offsets)
                 .setWallMicros(core.getWallMicros())
                 .setMaxAckedOffsets(maxAckedOffsets);

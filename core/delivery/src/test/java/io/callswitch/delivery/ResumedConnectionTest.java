@@ -6,10 +6,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.callswitch.feed.ConsumerIdentity;
 import io.callswitch.protocol.ErrorCode;
+import io.callswitch.protocol.proto.EventType;
 import io.callswitch.testing.ExpectedFailure;
+import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ResumedConnectionTest {
     private final TestGateway node = new TestGateway();
@@ -62,7 +67,6 @@ class ResumedConnectionTest {
     }
 
     @Test
-    @ExpectedFailure(bug = "connectors-2", message = "has expired")
     void acceptsAStoredOffsetBelowTheFloorIfNoMatchingEventHasExpired() {
         node.runOnCore(() -> node.feed.delete(KEY, _ -> {}));
         node.createSubscription(TestGateway.SALES);
@@ -74,6 +78,82 @@ class ResumedConnectionTest {
         node.feed.floorOffset = 6;
 
         assertThat(node.connectConsumer(3).refusal).isNull();
+    }
+
+    @Test
+    void acceptsTheLastMatchIfAHeartbeatIsAcknowledgedAfterALaterMatchWasSent() {
+        RecordingSink consumer = connectSalesConsumer();
+        node.publishEvents("support", 3);
+        node.simulation.runFor(2 * TestGateway.SECOND_MICROS);
+        node.publishEvents("sales", 1);
+        consumer.disconnect();
+        node.acknowledge(new Acknowledgment.ThroughOffset(consumer.consumerEpoch, 6));
+
+        assertLowestAcceptedOffset(6, 3);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"support, 3", "sales, 7"})
+    void checksTheEventsThatAReconnectSkips(String skippedQueue, long expectedOffset) {
+        RecordingSink first = connectSalesConsumer();
+        node.publishEvents("support", 3);
+        node.acknowledge(new Acknowledgment.ThroughOffset(first.consumerEpoch, 6));
+        node.publishEvents(skippedQueue, 1);
+        RecordingSink second = node.connectConsumer(7);
+        node.publishEvents("support", 2);
+        node.acknowledge(new Acknowledgment.ThroughOffset(second.consumerEpoch, 9));
+
+        assertLowestAcceptedOffset(9, expectedOffset);
+    }
+
+    @Test
+    void refusesAnExpiredOffsetBeforeAMatchThatWasAcknowledgedByCall() {
+        RecordingSink first = connectSalesConsumer();
+        node.runOnCore(() -> node.feed.appendEvents(
+                List.of(TestEvents.createEvent(TestEvents.createCall("c0-1", "sales"), 1, EventType.LEG_HELD))));
+        node.publishEvents("support", 2);
+        node.acknowledge(new Acknowledgment.OfCalls(first.consumerEpoch, Map.of("c0-1", 1L)));
+        RecordingSink second = node.connectConsumer();
+        node.acknowledge(new Acknowledgment.ThroughOffset(second.consumerEpoch, 6));
+
+        assertLowestAcceptedOffset(6, 4);
+    }
+
+    @Test
+    void refusesAnExpiredOffsetBeforeTheTargetOfASeek() {
+        RecordingSink consumer = connectSalesConsumer();
+        node.publishEvents("support", 3);
+        node.acknowledge(new Acknowledgment.ThroughOffset(consumer.consumerEpoch, 6));
+        node.publishEvents("sales", 1);
+        node.runOnCore(() -> node.feed.seek(KEY, 7, _ -> {}));
+
+        assertLowestAcceptedOffset(7, 7);
+    }
+
+    @Test
+    @ExpectedFailure(bug = "connectors-2", message = "has expired")
+    void acceptsAStoredOffsetAfterAnAcknowledgmentAtAGatewayWithoutTheStream() {
+        RecordingSink consumer = connectSalesConsumer();
+        node.publishEvents("support", 3);
+        consumer.disconnect();
+        node.simulation.runFor(10 * TestGateway.SECOND_MICROS);
+        node.acknowledge(new Acknowledgment.ThroughOffset(consumer.consumerEpoch, 6));
+
+        assertLowestAcceptedOffset(6, 3);
+    }
+
+    private RecordingSink connectSalesConsumer() {
+        node.runOnCore(() -> node.feed.delete(KEY, _ -> {}));
+        node.createSubscription(TestGateway.SALES);
+        return node.connectConsumer();
+    }
+
+    private void assertLowestAcceptedOffset(long floorOffset, long expectedOffset) {
+        node.feed.floorOffset = floorOffset;
+        assertThat(node.connectConsumer(expectedOffset - 1).refusal)
+                .extracting("code")
+                .isEqualTo(ErrorCode.CURSOR_EXPIRED);
+        assertThat(node.connectConsumer(expectedOffset).refusal).isNull();
     }
 
     private void assertFirstInstanceIsSuperseded() {

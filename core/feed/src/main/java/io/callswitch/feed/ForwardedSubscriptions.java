@@ -38,6 +38,9 @@ final class ForwardedSubscriptions implements Subscriptions {
     private static final int MAX_FILTER_BYTES = 64 << 10;
     private static final int MAX_TABLE_BYTES = 256 << 20;
 
+    /** Twice the interval between the calls of {@link #disconnectFailedGateways}. */
+    private static final long MAX_CHECK_INTERVAL_MICROS = 2_000_000;
+
     private final Environment environment;
     private final FeedSettings settings;
     private final ClusterView cluster;
@@ -46,6 +49,7 @@ final class ForwardedSubscriptions implements Subscriptions {
     private final EventStore store;
     private final Availability availability;
     private final Map<String, SessionTimers> timersByFailedGateway = new HashMap<>();
+    private long lastCheckMicros;
 
     ForwardedSubscriptions(
             Environment environment,
@@ -198,6 +202,11 @@ final class ForwardedSubscriptions implements Subscriptions {
                 connections.getGatewayIds().stream().filter(hasFailed).toList();
         timersByFailedGateway.keySet().retainAll(failedIds);
         long nowMicros = environment.scheduler().getMonotonicMicros();
+        if (nowMicros - lastCheckMicros > MAX_CHECK_INTERVAL_MICROS) {
+            // This node was paused, and has yet to learn whether the gateways returned meanwhile.
+            timersByFailedGateway.clear();
+        }
+        lastCheckMicros = nowMicros;
         for (String gatewayId : failedIds) {
             SessionTimers timers = timersByFailedGateway.computeIfAbsent(gatewayId, _ -> new SessionTimers());
             for (SubscriptionKey key : connections.getConnections(gatewayId).values()) {
@@ -214,6 +223,7 @@ final class ForwardedSubscriptions implements Subscriptions {
             SubscriptionKey key,
             long consumerEpoch,
             long throughOffset,
+            long unmatchedEventCount,
             LongList offsets,
             Consumer<Result<Subscription>> callback) {
         var acknowledgment = Operation.Acknowledge.newBuilder()
@@ -222,6 +232,9 @@ final class ForwardedSubscriptions implements Subscriptions {
                 .setWallMicros(environment.scheduler().getWallMicros())
                 .setMaxTableBytes(MAX_TABLE_BYTES)
                 .setMaxAckedOffsets(settings.maxAckedOffsets());
+        if (environment.network().getFormats().canWriteFormat3()) {
+            acknowledgment.setUnmatchedEventCount(unmatchedEventCount);
+        }
         long[] sortedOffsets = offsets.toLongArray();
         Arrays.sort(sortedOffsets);
         for (long offset : sortedOffsets) {

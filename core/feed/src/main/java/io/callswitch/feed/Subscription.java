@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param consumerEpoch 0 until the first connect or seek
  * @param ackedOffset the cursor: every offset up to it is acknowledged or filtered out
+ * @param unmatchedEventCount the number of consecutive events through the cursor that are known not to match
  * @param ackedOffsetsAboveCursor the individually acknowledged offsets, ascending
  * @param lagEvents the feed's end offset minus the cursor
  * @param lagMicros the approximate age of the first event after the cursor, or 0 if there is none
@@ -23,6 +24,7 @@ public record Subscription(
         Filter filter,
         long consumerEpoch,
         long ackedOffset,
+        long unmatchedEventCount,
         LongList ackedOffsetsAboveCursor,
         long lagEvents,
         long lagMicros,

@@ -93,11 +93,14 @@ public interface Subscriptions {
      * and advances over acknowledged offsets that directly follow it. A gateway also uses {@code throughOffset} to pass
      * filtered-out offsets. Fails with {@code CONSUMER_SUPERSEDED} under another epoch, with {@code INVALID_REQUEST}
      * above the end, and with {@code OVERLOADED} past {@link FeedSettings#maxAckedOffsets}.
+     *
+     * @param unmatchedEventCount the number of consecutive events through {@code throughOffset} that are known not to match; ignored before format 3
      */
     void acknowledge(
             SubscriptionKey key,
             long consumerEpoch,
             long throughOffset,
+            long unmatchedEventCount,
             LongList offsets,
             Consumer<Result<Subscription>> callback);
 

@@ -43,14 +43,14 @@ record SubscriptionClient(FeedCluster cluster, String nodeId, SubscriptionKey ke
     }
 
     Consumer<Consumer<Result<Subscription>>> acknowledge(long epoch, long throughOffset, long... offsets) {
-        return callback -> getSubscriptions().acknowledge(key, epoch, throughOffset, LongList.of(offsets), callback);
+        return callback -> getSubscriptions().acknowledge(key, epoch, throughOffset, 0, LongList.of(offsets), callback);
     }
 
     Consumer<Consumer<Result<Subscription>>> acknowledgeCall(long epoch, String callId, long sequence) {
         return callback -> getSubscriptions().findOffsets(Map.of(callId, sequence), 0, _ -> true, result -> {
             switch (result) {
                 case Result.Success<LongList>(var offsets) ->
-                    getSubscriptions().acknowledge(key, epoch, 0, offsets, callback);
+                    getSubscriptions().acknowledge(key, epoch, 0, 0, offsets, callback);
                 case Result.Failure<LongList>(var problem) -> callback.accept(new Result.Failure<>(problem));
             }
         });

@@ -8,8 +8,8 @@ import io.callswitch.feed.proto.Filter;
 import io.callswitch.protocol.ClusterSetting;
 import io.callswitch.protocol.ErrorCode;
 import io.callswitch.protocol.Result;
-import io.callswitch.testing.ExpectedFailure;
 import io.callswitch.testkit.LinkConditions;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
@@ -62,7 +62,6 @@ class SubscriptionsTest {
     }
 
     @Test
-    @ExpectedFailure(bug = "sdk-4", message = "connection after the pause")
     void keepsUnbalancedConnectionAfterPausedLeaderResumes() {
         assertConnectionSurvivesLeaderPause(/* balanced= */ false);
     }
@@ -90,6 +89,25 @@ class SubscriptionsTest {
         assertThat(cluster.awaitValue(learner.get()).holder().connection())
                 .as("connection after the pause")
                 .isNotNull();
+    }
+
+    @Test
+    void replicatesTheCountOfUnmatchedEventsOnlyInFormat3() {
+        long epoch = voter.openConnection();
+        cluster.publishRandomActions(20);
+        assertThat(acknowledgeUnmatchedEvents(epoch, 4, 2)).isZero();
+
+        activateFormat3();
+        assertThat(acknowledgeUnmatchedEvents(epoch, 6, 2)).isEqualTo(2);
+        assertThat(acknowledgeUnmatchedEvents(epoch, 9, 3)).isEqualTo(5);
+        assertThat(acknowledgeUnmatchedEvents(epoch, 8, 8)).isEqualTo(5);
+        assertThat(acknowledgeUnmatchedEvents(epoch, 12, 2)).isEqualTo(2);
+    }
+
+    private long acknowledgeUnmatchedEvents(long epoch, long offset, long eventCount) {
+        cluster.<Subscription>awaitValue(callback ->
+                voter.getSubscriptions().acknowledge(voter.key(), epoch, offset, eventCount, LongList.of(), callback));
+        return cluster.awaitValue(learner.get()).unmatchedEventCount();
     }
 
     @Test

@@ -15,7 +15,10 @@ final class Cursors {
             throw new ProblemException(
                     ErrorCode.CURSOR_EXPIRED, "Offset " + offset + " is below the retention floor " + floorOffset);
         }
-        return current.toBuilder().setAckedOffset(offset).clearAckedOffsetsAboveCursor();
+        return current.toBuilder()
+                .setAckedOffset(offset)
+                .clearUnmatchedEventCount()
+                .clearAckedOffsetsAboveCursor();
     }
 
     static SubscriptionState.Builder acknowledge(
@@ -51,7 +54,18 @@ final class Cursors {
                             + " events above the cursor would be acknowledged; first acknowledge the event after offset "
                             + cursor);
         }
-        return changed.setAckedOffset(cursor).setLastAckMicros(acknowledgment.getWallMicros());
+        return changed.setAckedOffset(cursor)
+                .setUnmatchedEventCount(countUnmatchedEvents(current, acknowledgment, cursor))
+                .setLastAckMicros(acknowledgment.getWallMicros());
+    }
+
+    private static long countUnmatchedEvents(
+            SubscriptionState current, Operation.Acknowledge acknowledgment, long cursor) {
+        long reportedCount = cursor == acknowledgment.getThroughOffset() ? acknowledgment.getUnmatchedEventCount() : 0;
+        long passedCount = cursor - current.getAckedOffset();
+        return reportedCount >= passedCount
+                ? Math.max(reportedCount, current.getUnmatchedEventCount() + passedCount)
+                : reportedCount;
     }
 
     static SubscriptionState.Builder move(SubscriptionState current, long distance) {

@@ -33,6 +33,7 @@ public record SubscriptionViews(long floorOffset, long endOffset, LongUnaryOpera
                 state.getFilter(),
                 described.getConsumerEpoch(),
                 cursor,
+                described.getUnmatchedEventCount(),
                 new OffsetsAboveCursor(described),
                 endOffset - cursor,
                 cursor == endOffset ? 0 : ageMicros.applyAsLong(cursor + 1),
