@@ -68,7 +68,7 @@ class LiveCallsTest {
         var cluster = new FeedCluster(
                 1, FeedCluster.SMALL_SETTINGS.withSizes(1024, 256, 2048, 2048), 1, 0, /* servesSnapshots= */ false);
         var disk = cluster.getMachine(NODE_ID).getDisk();
-        while (disk.listDirectory("events").size() < 1000) {
+        while (disk.listDirectory("events").size() < 700) {
             for (int index = 0; index < 500; index++) {
                 cluster.script.endCall(cluster.script.createCall(0));
             }

@@ -1,5 +1,6 @@
 package io.callswitch.simulation.workload;
 
+import io.callswitch.calls.LiveCall;
 import io.callswitch.calls.LiveCalls;
 import io.callswitch.delivery.CallQueries;
 import io.callswitch.delivery.CallQueries.Journal;
@@ -17,7 +18,10 @@ import io.callswitch.protocol.proto.Role;
 import io.callswitch.simulation.client.ClientNetwork;
 import io.callswitch.simulation.cluster.FeedHistory;
 import io.callswitch.simulation.cluster.SimulatedCluster;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -45,13 +49,26 @@ final class GatewayQueries {
                     if (!(result instanceof Result.Success<Snapshot>(Snapshot snapshot))) {
                         return;
                     }
-                    var expected = new LiveCalls();
-                    history.getEventsThrough(snapshot.offset()).forEach(expected::applyEvent);
-                    if (snapshot.offset() < minOffset || !snapshot.calls().equals(expected.copyCalls())) {
+                    if (snapshot.offset() < minOffset
+                            || !snapshot.calls().equals(computeLiveCalls(snapshot.offset()))) {
                         throw new AssertionError("The snapshot at offset " + snapshot.offset()
                                 + ", requested after offset " + minOffset + ", is stale or differs from the events");
                     }
                 });
+    }
+
+    /** Returns the calls that are live at {@code offset}, by the time and then the offset of their first event. */
+    private List<LiveCall> computeLiveCalls(long offset) {
+        var calls = new LiveCalls();
+        Map<String, Long> startMicrosByCallId = new HashMap<>();
+        for (Event event : history.getEventsThrough(offset)) {
+            calls.applyEvent(event);
+            startMicrosByCallId.putIfAbsent(event.getCallId(), event.getTimeMicros());
+        }
+        return calls.copyCalls().stream()
+                .sorted(Comparator.comparingLong(call -> Objects.requireNonNull(
+                        startMicrosByCallId.get(call.decodeState().getCallId()))))
+                .toList();
     }
 
     void verifyJournal(String callId) {
