@@ -77,13 +77,21 @@ final class ConnectionReporter {
         }
         Subscription partition = Objects.requireNonNull(subscriptions.findLocal(key));
         ConnectionState state = Objects.requireNonNull(partition.holder().connection());
-        if (!partition.holder().successorId().isEmpty()) {
-            core.schedule(0, () -> reportClosed(consumerEpoch));
-        } else if (state.getBalanced() && connection != null && connection.hasBacklog(partition.ackedOffset())) {
-            // A proxy may have closed the connection, which a consumer with a backlog does not notice.
-            core.schedule(KEEPALIVE_GRACE_MICROS, () -> reportClosedUnlessAcknowledged(partition));
+        if (state.getBalanced() && connection != null && connection.hasBacklog(partition.ackedOffset())) {
+            // A proxy may have closed the connection, which a consumer with a backlog does not notice. The read
+            // includes
+            // each acknowledgment that another gateway confirmed before the close, which must not count as a later one.
+            subscriptions.get(key, result -> {
+                Subscription atClose = result instanceof Result.Success<Subscription>(Subscription current)
+                                && current.consumerEpoch() == consumerEpoch
+                        ? current
+                        : partition;
+                core.schedule(KEEPALIVE_GRACE_MICROS, () -> reportClosedUnlessAcknowledged(atClose));
+            });
         } else {
-            core.schedule(RECONNECT_GRACE_MICROS, () -> reportClosed(consumerEpoch));
+            core.schedule(
+                    partition.holder().successorId().isEmpty() ? RECONNECT_GRACE_MICROS : 0,
+                    () -> reportClosed(consumerEpoch));
         }
     }
 

@@ -119,6 +119,7 @@ final class Standbys {
         private final IdleTimer holderTimer = new IdleTimer();
         private final IdleTimer instanceTimer = new IdleTimer();
         private boolean claiming;
+        private long releasedEpoch;
 
         Standby(SubscriptionKey key, ConsumerIdentity consumer, Consumer<Result<Subscription>> callback) {
             this.key = key;
@@ -145,11 +146,25 @@ final class Standbys {
                 callback.accept(Result.of(partition));
                 return true;
             }
+            reportIfReleased(partition);
             if (consumer.balanced() && !claiming) {
                 claiming = true;
                 subscriptions.claimPartition(key, consumer.instanceId(), () -> claiming = false);
             }
             return false;
+        }
+
+        /** A closed connection may have been reset, but a holder that returns as a standby has finished its release. */
+        private void reportIfReleased(Subscription partition) {
+            Subscription.Holder holder = partition.holder();
+            if (holder.connection() != null
+                    && !holder.successorId().isEmpty()
+                    && holder.instanceId().equals(consumer.instanceId())
+                    && consumer.attempt() > holder.attempt()
+                    && releasedEpoch != partition.consumerEpoch()) {
+                releasedEpoch = partition.consumerEpoch();
+                subscriptions.reportConnection(key, releasedEpoch, null, _ -> {});
+            }
         }
 
         private boolean isFree(Subscription partition) {

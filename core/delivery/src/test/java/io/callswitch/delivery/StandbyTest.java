@@ -45,6 +45,46 @@ class StandbyTest {
     }
 
     @Test
+    void movesAClaimedPartitionWithUnacknowledgedEventsOnlyOnceItsHolderIsAStandby() {
+        node.createSubscription(ALL, new Partitioning(2, /* causal= */ false));
+        node.publishEvents("c0-1", 3);
+        List<RecordingSink> holders = startInstance("first", 2);
+        int partition = holders.getFirst().offsets.isEmpty() ? 1 : 0;
+        RecordingSink successor = connectBalanced("second", partition, /* standby= */ true);
+        assertThat(holders.get(partition).releaseRequested).isTrue();
+
+        holders.get(partition).disconnect();
+        node.simulation.runFor(SECOND_MICROS);
+        assertThat(successor.ready).as("successor after the reset").isFalse();
+        RecordingSink resumed = connectBalanced("first", partition, /* standby= */ false);
+        assertThat(resumed.releaseRequested).isTrue();
+
+        resumed.disconnect();
+        assertThat(connectBalanced("first", partition, /* standby= */ true).ready)
+                .isFalse();
+        assertThat(successor.ready).isTrue();
+    }
+
+    @Test
+    void takesThePartitionOfAStoppedInstanceWhoseLastAcknowledgmentTheGatewayHadNotApplied() {
+        node.createSubscription(ALL);
+        RecordingSink active = connectBalanced("active", 0, /* standby= */ true);
+        RecordingSink standby = connectBalanced("standby", 0, /* standby= */ true);
+        node.publishEvents("sales", 3);
+        var acknowledgment = Operation.Acknowledge.newBuilder()
+                .setConsumerEpoch(active.consumerEpoch)
+                .setThroughOffset(2)
+                .setWallMicros(1);
+        node.feed.commitWithoutApplying(
+                () -> node.feed.applyOperation(KEY, Operation.newBuilder().setAcknowledge(acknowledgment)));
+
+        active.disconnect();
+        node.simulation.runFor(5 * SECOND_MICROS / 2);
+
+        assertThat(standby.offsets).containsExactly(3L);
+    }
+
+    @Test
     void takesThePartitionOfADisconnectedInstanceAtOnceIfEveryEventIsAcknowledged() {
         node.createSubscription(ALL);
         RecordingSink active = connectBalanced("active", 0, /* standby= */ true);
