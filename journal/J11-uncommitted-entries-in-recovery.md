@@ -6,5 +6,5 @@
 - **Fix:** A shard publishes only committed entries, and their events carry the term. The feed now remembers the term of each shard's last entry. A log that ends in that term is committed up to that entry, and the seed keeps it.
 - **Cost:** The feed reads three fields of one event for each entry of a shard.
 - **Open:** An entry is still dropped if its events had not reached the feed, or if the feed's last entry is of a later term. Nothing that survives then shows that no later leader replaced it.
-- **Test:** `RecoveryTest.keepsCallOnlyIfSeedHadSavedItsEntry`
+- **Test:** `RecoveryTest.keepsCallOnlyIfSeedHadSavedItsEntry`. `dropsEntryOfSeedThatWasNeverCommitted` fails if the seed keeps its whole tail.
 - **Expected failure:** `RecoveryTest.keepsAConfirmedCallThatOnlyTheSeedHolds`

@@ -68,6 +68,19 @@ class GrayFailureTest {
     }
 
     @Test
+    void suddenDelayOfOneLinkIsBypassedWithNoDegradedNode() {
+        LinkConditions slow = LinkConditions.createDefault().withDelay(450_000, 450_000);
+        assertBriefStall(() -> network.setConditions("gateway-1", "gateway-2", slow), SECOND);
+
+        new TestTraffic(cluster).createCall();
+        cluster.simulation.runFor(50_000);
+
+        assertThat(cluster.getNode("gateway-2").getFeed().getEndOffset())
+                .isEqualTo(cluster.getNode("gateway-1").getFeed().getEndOffset());
+        assertThat(cluster.readStatus().warnings()).noneMatch(warning -> warning.contains("is much slower"));
+    }
+
+    @Test
     void gatewayIsDegradedIfOnlyItsCopyOfTheFeedIsLate() {
         // In one step, the delay would count as a cut.
         for (long delayMicros = 0; delayMicros < SECOND; delayMicros += 40_000) {

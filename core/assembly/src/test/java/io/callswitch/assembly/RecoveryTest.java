@@ -115,6 +115,41 @@ class RecoveryTest {
         assertThat(cluster.readLiveCalls("gateway-1")).hasSize(expectedLive ? 1 : 0);
     }
 
+    /** The seed is a deposed owner, whose successor has replaced its last entry. */
+    @Test
+    void dropsEntryOfSeedThatWasNeverCommitted() {
+        CommandResult call = traffic.createCall();
+        simulation.runFor(SECOND);
+        int shard = CallIds.parseShard(call.getCallId());
+        String seedId = cluster.getOwnerId(shard);
+        simulation.getNetwork().isolate(seedId);
+        Command enqueue =
+                traffic.createCommand(Command.Type.ENQUEUE).setQueue("sales").build();
+        cluster.getNode(seedId).getCallRequests().sendCommand("router", call.getCallId(), enqueue, _ -> {});
+        simulation.runFor(3 * SECOND);
+        simulation.getMachine(seedId).crash();
+        cluster.startNode(seedId);
+        assertThat(cluster.getNode(seedId)
+                        .getReplication()
+                        .getRecovery()
+                        .inspectStorage()
+                        .getReplicasList())
+                .anyMatch(
+                        replica -> replica.getGroupId() == shard && replica.getLastIndex() > replica.getCommitIndex());
+        cluster.loseDisks(cluster.switchIds.stream()
+                .filter(nodeId -> !nodeId.equals(seedId))
+                .toList());
+        simulation.getNetwork().heal();
+
+        cluster.recoverGroups();
+        simulation.runFor(SECOND);
+
+        assertThat(cluster.readFeed("gateway-1"))
+                .extracting(Event::getType)
+                .contains(EventType.CALL_CREATED)
+                .doesNotContain(EventType.CALL_ENQUEUED);
+    }
+
     @Test
     void plansNothingForNodesThatAreOnlyDown() {
         SWITCH_MAJORITY.forEach(nodeId -> simulation.getMachine(nodeId).crash());

@@ -22,6 +22,7 @@ class SlowLeaderTest {
     @ParameterizedTest
     @ValueSource(longs = {60_000, 150_000, 300_000})
     void delaysNoCallOnceTheFeedHasMoved(long delayMicros) {
+        cluster.setSendDelay("switch-3", delayMicros);
         cluster.setSendDelay(getFeedLeaderId(), delayMicros);
         createCalls(4);
 

@@ -207,8 +207,7 @@ class LoadTest {
                 .summaryStatistics();
 
         // With equal shares per stream, the replays would have received 16,000 events on each loop.
-        assertThat(eventCounts.getMax()).isLessThan(16_000);
-        assertThat(eventCounts.getAverage()).isLessThan(10_000);
+        assertThat(eventCounts.getMax()).isLessThan(10_000);
     }
 
     private int countReplayedEventsBesideAnotherReader(int seed) {

@@ -78,6 +78,9 @@ class StreamBalancerTest implements ClusterView {
                 .summaryStatistics();
         assertThat((double) costs.getMax()).isLessThan(1.15 * costs.getAverage());
         assertThat(reconnectCount).isBetween(clients.size() / 2, clients.size() * 4 / 5);
+        // At most two thirds of the cost move, and no client moves twice.
+        assertThat(gateways.getFirst().getMetric("stream_cost")).isGreaterThanOrEqualTo(costs.getAverage());
+        assertThat(clients).filteredOn(client -> client.gatewayIndex != 0).hasSize(reconnectCount);
         reconnectCount = 0;
         runSeconds(15);
         assertThat(reconnectCount).isZero();

@@ -15,6 +15,8 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /** Random faults under traffic. {@code -Dfeed.seeds=N} runs more seeds. */
 class FeedFaultTest {
+    private int flippedBitCount;
+
     static LongStream getSeeds() {
         return LongStream.range(0, Long.getLong("feed.seeds", 24));
     }
@@ -67,7 +69,10 @@ class FeedFaultTest {
         cluster.script.assertDelivered(cluster.appliedEvents);
         for (String nodeId : nodeIds) {
             cluster.assertRetainedEvents(nodeId);
-            assertThat(readLiveCalls(cluster, nodeId, nodeId.equals(unreliableDiskNodeId) ? 3 : 0)
+            assertThat(readLiveCalls(
+                                    cluster,
+                                    nodeId,
+                                    nodeId.equals(unreliableDiskNodeId) ? Math.min(3, flippedBitCount) : 0)
                             .calls())
                     .map(call -> call.decodeState().getCallId())
                     .containsExactlyInAnyOrderElementsOf(cluster.script.getLiveCallIds());
@@ -105,14 +110,17 @@ class FeedFaultTest {
         });
     }
 
-    private static void injectFault(FeedCluster cluster, SimulatedMachine machine, boolean mayDamageDisk) {
+    private void injectFault(FeedCluster cluster, SimulatedMachine machine, boolean mayDamageDisk) {
         RandomGenerator random = cluster.simulation.getRandom();
         switch (random.nextInt(mayDamageDisk ? 0 : 4, 28)) {
             case 0 -> {
                 machine.crash();
                 machine.getDisk().wipe();
             }
-            case 1, 2, 3 -> machine.getDisk().flipRandomBit("events/0");
+            case 1, 2, 3 -> {
+                machine.getDisk().flipRandomBit("events/0");
+                flippedBitCount++;
+            }
             case 4 -> machine.crash();
             case 5 -> machine.losePower();
             case 6 -> machine.getDisk().losePowerAfterOperations(random.nextInt(40));

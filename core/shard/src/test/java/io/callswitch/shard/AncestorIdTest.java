@@ -75,6 +75,40 @@ class AncestorIdTest {
     }
 
     @Test
+    void repeatsNoExpiredConferenceCommandWhileItsCallIsLive() {
+        assertNoRepeatAfterExpiry(/* closesCall= */ false);
+    }
+
+    @Test
+    @ExpectedFailure(bug = "J7", message = "sequence after the retry")
+    void repeatsNoExpiredConferenceCommandAfterItsCallHasExpired() {
+        assertNoRepeatAfterExpiry(/* closesCall= */ true);
+    }
+
+    private void assertNoRepeatAfterExpiry(boolean closesCall) {
+        activateFormat3();
+        String conferenceId = joinCalls(cluster.createCallIn(0).getCallId(), cluster.createCallIn(3))
+                .getConferenceId();
+        var updates = createUpdates(6000);
+        runCommands(conferenceId, updates);
+        if (closesCall) {
+            joinCalls(conferenceId, cluster.createCallIn(3));
+            cluster.runFor(30 * SECOND);
+            joinCalls(conferenceId, cluster.createCallIn(3));
+        }
+        cluster.runFor(30 * SECOND);
+        long sequence = cluster.sendCommand(conferenceId, cluster.createUpdate())
+                .awaitValue()
+                .getSequence();
+
+        cluster.sendCommand(conferenceId, updates.getFirst()).awaitResult();
+
+        assertThat(cluster.getCall(conferenceId).getSequence())
+                .as("sequence after the retry")
+                .isEqualTo(sequence);
+    }
+
+    @Test
     void runsNoUncheckedIdUntilOmittedAncestorExpires() {
         activateFormat3();
         CommandResult source = cluster.createCallIn(3);

@@ -7,6 +7,12 @@ import io.callswitch.protocol.CallIds;
 import io.callswitch.replication.ReplicatedLog;
 import io.callswitch.shard.owner.ShardReplica;
 import io.callswitch.shard.state.ShardState;
+import io.callswitch.testkit.DelayRange;
+import java.lang.reflect.Field;
+import java.lang.reflect.Method;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -44,6 +50,34 @@ class CommittedEntryTest {
         replica.onLeadershipLost();
 
         assertThat(getSequence(replica.applyDeferredEntries())).isEqualTo(committedSequence);
+    }
+
+    /** Slow disks let the followers confirm the leadership first, so that the log's confirmation runs with the commit. */
+    @Test
+    void appliesEarlierProposalsBeforeItConfirmsLeadership() throws ReflectiveOperationException {
+        TestCluster.SWITCH_IDS.forEach(
+                nodeId -> cluster.getMachine(nodeId).setWorkerDelay(new DelayRange(30_000, 31_000)));
+        Object proposer = readField(readField(replica, "owner"), "proposer");
+        Method confirmLeadership = proposer.getClass().getDeclaredMethod("confirmLeadership", Consumer.class);
+        confirmLeadership.setAccessible(true);
+        List<Long> appliedSequences = new ArrayList<>();
+
+        cluster.runFor(SECOND);
+        cluster.sendCommand(callId, cluster.createUpdate());
+        cluster.runFor(10_000);
+        confirmLeadership.invoke(
+                proposer, (Consumer<Boolean>) _ -> appliedSequences.add(getSequence(replica.getState())));
+        assertThat(getSequence(replica.getState())).isEqualTo(committedSequence);
+        cluster.runFor(SECOND);
+
+        assertThat(appliedSequences).containsExactly(committedSequence + 1);
+    }
+
+    /** No reply shows the applied state at a confirmation, so the test calls the package-private proposer. */
+    private static Object readField(Object target, String name) throws ReflectiveOperationException {
+        Field field = target.getClass().getDeclaredField(name);
+        field.setAccessible(true);
+        return field.get(target);
     }
 
     private long getSequence(ShardState state) {

@@ -16,6 +16,7 @@ import org.junit.jupiter.api.Test;
 class RoundPacingTest {
     private static final long INTERVAL_MICROS = 20_000;
     private static final int ROUND_COUNT = 20;
+    private static final int BURST_ROUND_COUNT = 8;
 
     /** The rounds that remain after the unpaced burst, less those that the alignment can shorten. */
     private static final int MIN_PACED_ROUND_COUNT = 8;
@@ -34,7 +35,7 @@ class RoundPacingTest {
 
         await().until(() -> steps.size() == ROUND_COUNT);
         assertThat(Long.parseLong(steps.getLast()) - startMicros)
-                .isGreaterThan(MIN_PACED_ROUND_COUNT * INTERVAL_MICROS);
+                .isGreaterThan((ROUND_COUNT - BURST_ROUND_COUNT - 3) * INTERVAL_MICROS);
     }
 
     @Test

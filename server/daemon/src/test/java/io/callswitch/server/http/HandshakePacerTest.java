@@ -2,18 +2,44 @@ package io.callswitch.server.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.callswitch.testkit.SimulatedMachine;
+import io.callswitch.testkit.Simulation;
 import io.callswitch.transport.EventLoopScheduler;
 import io.netty.channel.ChannelDuplexHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.embedded.EmbeddedChannel;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class HandshakePacerTest {
+    @ParameterizedTest
+    @CsvSource({"0,8", "24500,16", "500000,32"})
+    void startsMoreThanEightHandshakesOnlyAfterLongCycle(long cycleMicros, int expectedCount) {
+        var simulation = new Simulation(1);
+        SimulatedMachine machine = simulation.addMachine("gateway");
+        HandshakePacer pacer = machine.start(environment -> new HandshakePacer(environment.scheduler()));
+        List<EmbeddedChannel> channels =
+                Stream.generate(EmbeddedChannel::new).limit(100).toList();
+        channels.forEach(pacer::addChannel);
+        machine.pause();
+        simulation.runFor(cycleMicros);
+        machine.resume();
+
+        simulation.runUntil(() -> channels.getFirst().config().isAutoRead(), 1_000_000);
+
+        assertThat(channels)
+                .filteredOn(channel -> channel.config().isAutoRead())
+                .hasSize(expectedCount);
+    }
+
     @Test
     void spreadsStormOverCycles() throws InterruptedException {
         Map<Long, Integer> countsByCycle = new ConcurrentHashMap<>();
