@@ -98,6 +98,7 @@ test("works behind a proxy's path prefix", async (context) => {
   proxiedPage.on("response", (response) => response.status() === 404 && failedUrls.push(response.url()));
 
   await proxiedPage.goto(`${await listenOnFreePort(proxy)}/phones/`);
+  await proxiedPage.goto(new URL("console/index.html", proxiedPage.url()).href);
   assert.deepEqual(failedUrls, []);
   await proxiedPage.getByLabel("Token").fill(cluster.token);
   await Promise.all([

@@ -4,6 +4,7 @@ import io.callswitch.protocol.ErrorCode;
 import io.callswitch.protocol.ProblemException;
 import io.callswitch.runtime.SharedBudget;
 import io.callswitch.runtime.TokenBucket;
+import java.net.InetAddress;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
@@ -18,6 +19,7 @@ public final class ApplicationQuotas {
     private static final int UNAUTHENTICATED_DIVISOR = 8;
 
     private static final long MAX_UNSENT_RESPONSE_BYTES = 128 << 20;
+    private static final long MAX_ANONYMOUS_RESPONSE_BYTES = 64 << 20;
 
     private final int maxConnections;
     private final int maxRequestsPerSecond;
@@ -25,6 +27,7 @@ public final class ApplicationQuotas {
     private final Map<String, Usage> usageByApplication = new ConcurrentHashMap<>();
 
     private final SharedBudget<String> responseBudget = new SharedBudget<>();
+    private final SharedBudget<InetAddress> anonymousResponseBudget = new SharedBudget<>();
     private int freeConnectionCount;
 
     public ApplicationQuotas(
@@ -63,12 +66,24 @@ public final class ApplicationQuotas {
         if (!responseBudget.hasCapacity(application, MAX_UNSENT_RESPONSE_BYTES)) {
             throw createRefusal(application, responseBudget.getUsedBytes(application) + " bytes of unread responses");
         }
-        countResponseBytes(application, byteCount);
-        return () -> countResponseBytes(application, -byteCount);
+        countResponseBytes(responseBudget, application, byteCount);
+        return () -> countResponseBytes(responseBudget, application, -byteCount);
     }
 
-    private synchronized void countResponseBytes(String application, int addedBytes) {
-        responseBudget.addBytes(application, addedBytes);
+    /** Like {@link #acquireResponse}, for a client without a token. Such clients share a separate budget by address. */
+    public synchronized Runnable acquireAnonymousResponse(InetAddress address, int byteCount) {
+        if (!anonymousResponseBudget.hasCapacity(address, MAX_ANONYMOUS_RESPONSE_BYTES)) {
+            throw new ProblemException(
+                    ErrorCode.OVERLOADED,
+                    "Clients without a token at %s are at this node's limit of %d bytes of unread responses."
+                            .formatted(address.getHostAddress(), anonymousResponseBudget.getUsedBytes(address)));
+        }
+        countResponseBytes(anonymousResponseBudget, address, byteCount);
+        return () -> countResponseBytes(anonymousResponseBudget, address, -byteCount);
+    }
+
+    private synchronized <A> void countResponseBytes(SharedBudget<A> budget, A owner, int addedBytes) {
+        budget.addBytes(owner, addedBytes);
     }
 
     private synchronized void countConnections(Usage usage, int addedCount) {

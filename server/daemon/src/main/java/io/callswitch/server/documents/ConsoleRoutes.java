@@ -38,6 +38,11 @@ public final class ConsoleRoutes {
 
     public void register(Router router) {
         router.addPublicRoute(HttpMethod.GET, "/", exchange -> sendFile(exchange, "index.html"));
+        // The page's URLs are relative to the root, which may be below a proxy's path prefix.
+        router.addPublicRoute(
+                HttpMethod.GET,
+                "/console/index.html",
+                exchange -> exchange.respondContent(302, "text/plain", new byte[0], Map.of("location", "../")));
         router.addPublicRoute(
                 HttpMethod.GET, "/console/{file}", exchange -> sendFile(exchange, exchange.getPathParameter("file")));
     }

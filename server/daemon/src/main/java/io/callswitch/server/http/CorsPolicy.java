@@ -39,8 +39,8 @@ record CorsPolicy(List<String> allowedOrigins) {
         return response;
     }
 
-    void addOriginHeaders(Request request, HttpHeaders responseHeaders) {
-        String origin = request.headers().get(HttpHeaderNames.ORIGIN);
+    void addOriginHeaders(HttpHeaders requestHeaders, HttpHeaders responseHeaders) {
+        String origin = requestHeaders.get(HttpHeaderNames.ORIGIN);
         if (origin != null && isAllowed(origin)) {
             responseHeaders
                     .set(

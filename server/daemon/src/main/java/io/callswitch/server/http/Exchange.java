@@ -44,6 +44,11 @@ public final class Exchange {
         return Objects.requireNonNull(principal, "A public route has no principal");
     }
 
+    /** Makes a public route's unread response count against {@code reader}, not its address. Call it on the scheduler. */
+    public void chargeResponseTo(Principal reader) {
+        connection.chargeResponsesTo(reader);
+    }
+
     public String getPathParameter(String name) {
         return Objects.requireNonNull(route.findParameter(name, request.segments()), name);
     }

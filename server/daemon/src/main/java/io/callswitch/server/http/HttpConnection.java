@@ -3,6 +3,7 @@ package io.callswitch.server.http;
 import io.callswitch.protocol.ErrorCode;
 import io.callswitch.protocol.Problem;
 import io.callswitch.protocol.ProblemException;
+import io.callswitch.server.auth.ApplicationQuotas;
 import io.callswitch.server.auth.Principal;
 import io.callswitch.server.auth.TokenAuthenticator;
 import io.callswitch.transport.ConnectionLimiter;
@@ -21,16 +22,18 @@ import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponseEncoder;
 import io.netty.handler.codec.http.HttpResponseStatus;
-import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.websocketx.WebSocketCloseStatus;
 import io.netty.util.NetUtil;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
-import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
@@ -47,13 +50,15 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
     /** Smaller responses are bounded by the limit on connections. */
     private static final int MIN_BUDGETED_RESPONSE_BYTES = 4096;
 
-    /** The budget that all connections without a token share. No application can have this name. */
-    private static final String ANONYMOUS_APPLICATION = "(no token)";
+    /** More than fit in one read, after which reading stops. */
+    private static final int MAX_PIPELINED_REQUESTS = 8192;
 
     private final Channel channel;
     private final EventLoopScheduler scheduler;
     private final RequestDispatcher dispatcher;
     private final RequestTimeouts timeouts;
+    private final RequestDecoder decoder;
+    private final InetAddress clientHost;
     private final FlushTask flushTask;
     private final TokenAuthenticator.HeaderCache tokens;
 
@@ -69,15 +74,24 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
     /** Whether the incomplete request waits for a 100 response before it sends its body. */
     private boolean continueExpected;
 
-    /** Whether a refusal has announced the close, after which no request may run. */
-    private boolean refused;
+    /** The last response, which follows those of {@link #requests}. No later request may run. */
+    private @Nullable FullHttpResponse finalRefusal;
+
+    /** The application whose budget has the unread responses. A public route can set it without taking a connection of its quota. */
+    private @Nullable String budgetedApplication;
 
     HttpConnection(
-            Channel channel, EventLoopScheduler scheduler, RequestDispatcher dispatcher, RequestTimeouts timeouts) {
+            Channel channel,
+            EventLoopScheduler scheduler,
+            RequestDispatcher dispatcher,
+            RequestTimeouts timeouts,
+            RequestDecoder decoder) {
         this.channel = channel;
         this.scheduler = scheduler;
         this.dispatcher = dispatcher;
         this.timeouts = timeouts;
+        this.decoder = decoder;
+        this.clientHost = ((InetSocketAddress) channel.remoteAddress()).getAddress();
         this.flushTask = new FlushTask(scheduler, channel::flush);
         this.tokens = dispatcher.access().tokens().new HeaderCache();
         channel.closeFuture().addListener(_ -> releaseQuota.run());
@@ -109,7 +123,11 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
 
     @Override
     protected void channelRead0(ChannelHandlerContext context, FullHttpRequest message) {
-        if (refused) {
+        if (finalRefusal != null) {
+            return;
+        }
+        if (requests.size() >= MAX_PIPELINED_REQUESTS) {
+            channel.close();
             return;
         }
         continueExpected = false;
@@ -139,7 +157,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
     }
 
     private void sendContinueIfExpected() {
-        if (continueExpected && requests.isEmpty() && !refused) {
+        if (continueExpected && requests.isEmpty() && finalRefusal == null) {
             continueExpected = false;
             channel.writeAndFlush(new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
         }
@@ -159,6 +177,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
 
     /** Counts this connection against the application of its latest request. */
     void assignToApplication(Principal principal) {
+        chargeResponsesTo(principal);
         if (!principal.application().equals(application)) {
             Runnable release;
             try {
@@ -172,6 +191,10 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
             application = principal.application();
             ConnectionLimiter.markAuthenticated(channel);
         }
+    }
+
+    void chargeResponsesTo(Principal principal) {
+        budgetedApplication = principal.application();
     }
 
     void sendProblem(Request request, Problem problem) {
@@ -198,10 +221,10 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
         if (byteCount >= MIN_BUDGETED_RESPONSE_BYTES
                 && (application == null || request.method().equals(HttpMethod.GET))) {
             try {
-                releaseBudget = dispatcher
-                        .access()
-                        .quotas()
-                        .acquireResponse(Objects.requireNonNullElse(application, ANONYMOUS_APPLICATION), byteCount);
+                ApplicationQuotas quotas = dispatcher.access().quotas();
+                releaseBudget = budgetedApplication == null
+                        ? quotas.acquireAnonymousResponse(clientHost, byteCount)
+                        : quotas.acquireResponse(budgetedApplication, byteCount);
             } catch (ProblemException refusal) {
                 response.release();
                 sendProblem(request, refusal.getProblem());
@@ -215,7 +238,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
         boolean keepAlive = request.keepAlive() && !overQuota;
         response.headers()
                 .set(HttpHeaderNames.CONNECTION, keepAlive ? HttpHeaderValues.KEEP_ALIVE : HttpHeaderValues.CLOSE);
-        dispatcher.cors().addOriginHeaders(request, response.headers());
+        adaptToRequest(response, request.method(), request.headers());
         // The next request starts only once this response is written, so a client that does not read buffers one.
         channel.write(response).addListener(written -> {
             onFinished.run();
@@ -227,6 +250,13 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
         });
         // A round's events leave before its responses, each of which is a system call.
         scheduler.executeInline(flushTask::requestFlush);
+    }
+
+    private void adaptToRequest(FullHttpResponse response, HttpMethod method, HttpHeaders requestHeaders) {
+        dispatcher.cors().addOriginHeaders(requestHeaders, response.headers());
+        if (method.equals(HttpMethod.HEAD)) {
+            response.content().clear();
+        }
     }
 
     /** Starts a response of {@code contentType} with no length, or a WebSocket if it is null. */
@@ -244,7 +274,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
                 WebSocketUpgrade.acceptUpgrade(channel, request);
             } else {
                 writeStreamHeaders(request, contentType, contentEncoding);
-                pipeline.remove(HttpServerCodec.class);
+                pipeline.remove(decoder).remove(HttpResponseEncoder.class);
             }
             pipeline.addLast(new StreamInputHandler(stream, listener, scheduler));
             stream.setReading(true);
@@ -266,7 +296,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
                 .set(HttpHeaderNames.CACHE_CONTROL, HttpHeaderValues.NO_STORE)
                 .set(HttpHeaderNames.CONNECTION, HttpHeaderValues.CLOSE)
                 .set("x-accel-buffering", "no");
-        dispatcher.cors().addOriginHeaders(request, response.headers());
+        dispatcher.cors().addOriginHeaders(request.headers(), response.headers());
         if (HttpHeaderValues.APPLICATION_JSON.contentEquals(contentType) && request.acceptsChunks()) {
             response.headers().set(HttpHeaderNames.TRANSFER_ENCODING, HttpHeaderValues.CHUNKED);
         }
@@ -278,10 +308,11 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
 
     private void finishRequest() {
         requests.remove();
-        timeouts.onResponseSent();
+        timeouts.onResponseSent(decoder.hasIncompleteRequest());
         if (requests.isEmpty()) {
             channel.config().setAutoRead(true);
             sendContinueIfExpected();
+            sendFinalRefusal();
         } else {
             scheduler.execute(this::dispatchNextRequest);
         }
@@ -298,15 +329,27 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
     }
 
     private void refuseAndClose(Problem problem) {
-        refused = true;
+        if (finalRefusal != null) {
+            return;
+        }
+        FullHttpResponse response = Responses.createProblemResponse(problem);
+        response.headers().set(HttpHeaderNames.CONNECTION, HttpHeaderValues.CLOSE);
+        HttpRequest request = decoder.getLatestRequest();
+        if (request != null) {
+            adaptToRequest(response, request.method(), request.headers());
+        }
+        finalRefusal = response;
         if (requests.isEmpty()) {
-            FullHttpResponse response = Responses.createProblemResponse(problem);
-            response.headers().set(HttpHeaderNames.CONNECTION, HttpHeaderValues.CLOSE);
-            channel.writeAndFlush(response).addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
-            timeouts.discardInputAndClose();
+            sendFinalRefusal();
         } else {
-            // The client would take a refusal for the outcome of its earlier request, which is still running.
-            channel.close();
+            channel.config().setAutoRead(false);
+        }
+    }
+
+    private void sendFinalRefusal() {
+        if (finalRefusal != null) {
+            channel.writeAndFlush(finalRefusal).addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
+            timeouts.discardInputAndClose();
         }
     }
 }

@@ -14,8 +14,7 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.ChannelPipeline;
 import io.netty.channel.WriteBufferWaterMark;
-import io.netty.handler.codec.http.HttpDecoderConfig;
-import io.netty.handler.codec.http.HttpServerCodec;
+import io.netty.handler.codec.http.HttpResponseEncoder;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
@@ -29,13 +28,8 @@ import org.jspecify.annotations.Nullable;
 public final class HttpServer {
     public static final int MAX_REQUEST_BYTES = CallLimits.MAX_REQUEST_BYTES;
 
-    private static final int MAX_REQUEST_LINE_BYTES = 16 * 1024;
-    private static final int MAX_HEADER_BYTES = 16 * 1024;
     private static final Duration AUTHENTICATION_TIMEOUT_AT_LIMIT = Duration.ofMillis(300);
     private static final WriteBufferWaterMark WRITE_BUFFER_LIMITS = new WriteBufferWaterMark(64 * 1024, 128 * 1024);
-
-    /** More than fit in one read, after which reading stops. At Netty's default of 128, it closes the connection. */
-    private static final int MAX_PIPELINED_REQUESTS = 8192;
 
     /** Linux also applies it to a live client that does not read, so it exceeds the pauses that consumers may take. */
     static final Duration UNACKNOWLEDGED_TIMEOUT = Duration.ofMinutes(3);
@@ -97,15 +91,10 @@ public final class HttpServer {
             handshakePacers.computeIfAbsent(scheduler, HandshakePacer::new).addChannel(channel);
         }
         var timeouts = new RequestTimeouts(scheduler, options.requestTimeout());
-        var decoderConfig = new HttpDecoderConfig()
-                .setMaxInitialLineLength(MAX_REQUEST_LINE_BYTES)
-                .setMaxHeaderSize(MAX_HEADER_BYTES);
+        var decoder = new RequestDecoder();
         pipeline.addLast(
-                new ReadRequestFilter(),
-                timeouts,
-                new HttpServerCodec(decoderConfig, MAX_PIPELINED_REQUESTS),
-                new RequestAggregator());
-        pipeline.addLast(new HttpConnection(channel, scheduler, dispatcher, timeouts));
+                new ReadRequestFilter(), timeouts, decoder, new HttpResponseEncoder(), new RequestAggregator());
+        pipeline.addLast(new HttpConnection(channel, scheduler, dispatcher, timeouts, decoder));
     }
 
     /** Registers accepted sockets with the schedulers, which are not a Netty event loop group. */

@@ -49,8 +49,15 @@ final class RequestTimeouts extends ChannelDuplexHandler {
         enterState(State.RUNNING, IDLE_TIMEOUT_MICROS);
     }
 
-    void onResponseSent() {
-        enterState(--runningRequestCount == 0 ? State.IDLE : State.RUNNING, IDLE_TIMEOUT_MICROS);
+    /** The timeout of a pipelined request starts after the last earlier response, because reading may stop until then. */
+    void onResponseSent(boolean hasIncompleteRequest) {
+        if (--runningRequestCount > 0) {
+            enterState(State.RUNNING, IDLE_TIMEOUT_MICROS);
+        } else if (hasIncompleteRequest) {
+            enterState(State.RECEIVING, requestTimeoutMicros);
+        } else {
+            enterState(State.IDLE, IDLE_TIMEOUT_MICROS);
+        }
     }
 
     /** Closes after a delay, because closing with unread input resets the connection and can lose the response. */

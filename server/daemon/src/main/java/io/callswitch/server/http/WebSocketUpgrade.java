@@ -3,11 +3,13 @@ package io.callswitch.server.http;
 import io.callswitch.protocol.ErrorCode;
 import io.callswitch.protocol.ProblemException;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOutboundHandlerAdapter;
 import io.netty.handler.codec.http.DefaultFullHttpRequest;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpHeaders;
-import io.netty.handler.codec.http.HttpServerCodec;
+import io.netty.handler.codec.http.HttpResponseEncoder;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.websocketx.PingWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.WebSocketDecoderConfig;
@@ -52,10 +54,10 @@ final class WebSocketUpgrade {
         var message = new DefaultFullHttpRequest(HttpVersion.HTTP_1_1, request.method(), request.rawPath());
         message.headers().set(request.headers());
         new WebSocketServerHandshaker13(request.rawPath(), null, DECODER_CONFIG).handshake(channel, message);
-        // Netty removes the HTTP encoder only once the socket has taken the response, and frames may precede that.
-        HttpServerCodec codec = channel.pipeline().get(HttpServerCodec.class);
-        if (codec != null) {
-            codec.removeOutboundHandler();
+        // Netty removes the HTTP encoder by name once the socket has taken the response, and frames may precede that.
+        ChannelHandlerContext encoder = channel.pipeline().context(HttpResponseEncoder.class);
+        if (encoder != null) {
+            channel.pipeline().replace(encoder.name(), encoder.name(), new ChannelOutboundHandlerAdapter());
         }
         channel.pipeline()
                 .addBefore(

@@ -53,6 +53,9 @@ public final class MetricsRoute {
     /** A node that cannot check tokens yet still answers, because that is when its metrics are needed. */
     private View selectView(Exchange exchange) {
         Principal principal = tokens.isLoaded() ? tokens.authenticateHeader(exchange.getHeader("authorization")) : null;
+        if (principal != null) {
+            exchange.chargeResponseTo(principal);
+        }
         return principal != null && principal.scopes().contains(Scope.METRICS) ? View.FULL : View.PUBLIC;
     }
 

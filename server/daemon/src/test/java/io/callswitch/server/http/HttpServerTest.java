@@ -12,7 +12,8 @@ import io.callswitch.server.auth.ApplicationQuotas;
 import io.callswitch.server.auth.Principal;
 import io.callswitch.server.auth.Tickets;
 import io.callswitch.server.auth.TokenAuthenticator;
-import io.callswitch.testing.ExpectedFailure;
+import io.callswitch.server.monitoring.MetricsRoute;
+import io.callswitch.server.monitoring.PrometheusMetrics;
 import io.callswitch.transport.EventLoopScheduler;
 import io.callswitch.transport.HostPort;
 import io.callswitch.transport.IoCounters;
@@ -30,6 +31,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.SelectionKey;
 import java.nio.channels.Selector;
 import java.nio.channels.SocketChannel;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -46,6 +48,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -81,7 +84,7 @@ class HttpServerTest {
     private int port;
 
     @BeforeEach
-    void startServer() {
+    void startServer(@TempDir Path dataDirectory) {
         registry.setTokens(List.of(
                 TokenRegistry.createRecord("admin", "operator", Principal.ALL_SCOPES, 0),
                 TokenRegistry.createRecord("reader", "crm", List.of(Scope.EVENTS), 0)));
@@ -90,6 +93,11 @@ class HttpServerTest {
                 new Tickets(() -> List.of("secret"), tokens, () -> Instant.now().plusNanos(clockOffsetNanos.get()));
         var router = new Router();
         new TicketRoutes(tickets).register(router);
+        scheduler
+                .getEventLoop()
+                .submit(() ->
+                        new MetricsRoute(scheduler, new PrometheusMetrics(""), tokens, dataDirectory).register(router))
+                .syncUninterruptibly();
         router.addRoute(HttpMethod.POST, "/v1/echo", Scope.COMMANDS, exchange -> {
             long delayMicros = exchange.readJsonObject().path("delay").asLong(0);
             scheduler.schedule(
@@ -127,7 +135,7 @@ class HttpServerTest {
                 Scope.EVENTS,
                 exchange -> new EchoStream(exchange).pauseAfterNextMessage());
         router.addPublicRoute(
-                HttpMethod.GET, "/large", exchange -> exchange.respondJson(200, new byte[MAX_UNREAD_BYTES]));
+                HttpMethod.GET, "/large", exchange -> exchange.respondJson(200, new byte[MAX_UNREAD_BYTES / 2]));
         var options =
                 new HttpServer.Options(null, List.of("https://crm.example"), Duration.ofSeconds(1), MAX_CONNECTIONS);
         server = new HttpServer(options, List.of(scheduler), router, new AccessControl(tokens, tickets, quotas));
@@ -167,12 +175,77 @@ class HttpServerTest {
     }
 
     @Test
-    @ExpectedFailure(bug = "limits-13", message = "SocketTimeoutException")
     void refusesAnIncompleteRequestBehindACompleteOne() throws IOException {
         Socket socket =
                 openSocket("GET /v1/names/a HTTP/1.1\r\nHost: test\r\n" + ADMIN + "\r\nPOST /v1/echo HTTP/1.1\r\nHost");
         socket.setSoTimeout(5_000);
         assertThat(readResponse(socket)).contains("HTTP/1.1 200", "HTTP/1.1 408");
+    }
+
+    @Test
+    void keepsAConnectionWithAnEmptyLineAfterItsRequest() throws IOException {
+        try (Socket socket = openSocket(formatRequest("POST /v1/echo", ADMIN, "{}") + "\r\n")) {
+            assertThat(socket.getInputStream().read()).isEqualTo('H');
+            assertThat(readResponse(openSocket("GET /"))).startsWith("HTTP/1.1 408");
+
+            socket.getOutputStream()
+                    .write(formatRequest("GET /v1/names/next", ADMIN + CLOSE, "")
+                            .getBytes(UTF_8));
+            assertThat(readResponse(socket)).endsWith("next");
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"/v1/echo, 65537, 413", "/v1/%zz, 0, 400", "/v1/echo, x, 400", "/v1/echo, 1, 408"})
+    void allowsTheOriginOfARefusedRequest(String path, String length, int status) throws IOException {
+        String head =
+                "POST " + path + " HTTP/1.1\r\nOrigin: https://crm.example\r\nContent-Length: " + length + "\r\n\r\n";
+        assertThat(readResponse(openSocket(head)))
+                .startsWith("HTTP/1.1 " + status)
+                .contains("access-control-allow-origin: https://crm.example");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"/v1/echo, 65537, 413", "/v1/%zz, 0, 400", "/v1/echo, x, 400"})
+    void answersTheRequestsBeforeARefusedOne(String path, String length, int status) throws IOException {
+        String slowBody = "{\"delay\":100000}";
+        String requests = formatRequest("POST /v1/echo", ADMIN, slowBody)
+                + formatRequest("GET /v1/names/second", ADMIN, "")
+                + "POST " + path + " HTTP/1.1\r\nContent-Length: " + length + "\r\n\r\n"
+                + formatRequest("GET /v1/names/fourth", ADMIN, "");
+        assertThat(readResponse(openSocket(requests)))
+                .containsSubsequence(slowBody, "second", "HTTP/1.1 " + status)
+                .doesNotContain("fourth");
+    }
+
+    @Test
+    void runsNoRequestAfterOneWithTwoLengths() throws IOException {
+        String requests = formatRequest("POST /v1/echo", ADMIN + "Transfer-Encoding: chunked\r\n", "0\r\n\r\n")
+                + formatRequest("GET /v1/names/second", ADMIN + CLOSE, "");
+        assertThat(readResponse(openSocket(requests))).startsWith("HTTP/1.1").doesNotContain("second");
+    }
+
+    @Test
+    void omitsOnlyTheBodyOfAResponseToHead() throws IOException {
+        String requests =
+                formatRequest("HEAD /large", "", "") + formatRequest("GET /v1/names/second", ADMIN + CLOSE, "");
+        assertThat(readResponse(openSocket(requests)))
+                .contains("content-length: " + MAX_UNREAD_BYTES / 2, "\r\n\r\nHTTP/1.1 200")
+                .endsWith("second");
+    }
+
+    @Test
+    void servesOtherReadersOfAPublicRouteWhileOneAddressDoesNotRead() throws IOException {
+        try (Socket unread = openSocket(formatRequest("GET /large", "", ""))) {
+            assertThat(unread.getInputStream().read()).isEqualTo('H');
+            assertThat(sendRequest("GET /metrics", "", "")).startsWith("HTTP/1.1 429");
+
+            assertThat(sendRequest("GET /metrics", ADMIN, "")).startsWith("HTTP/1.1 200");
+            var other = new Socket(InetAddress.getLoopbackAddress(), port, InetAddress.ofLiteral("127.0.0.2"), 0);
+            other.getOutputStream()
+                    .write(formatRequest("GET /metrics", CLOSE, "").getBytes(UTF_8));
+            assertThat(readResponse(other)).startsWith("HTTP/1.1 200");
+        }
     }
 
     @Test

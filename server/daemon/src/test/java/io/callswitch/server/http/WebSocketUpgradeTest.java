@@ -10,7 +10,7 @@ import io.netty.channel.ChannelOutboundHandlerAdapter;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.codec.http.DefaultFullHttpRequest;
 import io.netty.handler.codec.http.HttpMethod;
-import io.netty.handler.codec.http.HttpServerCodec;
+import io.netty.handler.codec.http.HttpResponseEncoder;
 import io.netty.handler.codec.http.HttpVersion;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
@@ -23,7 +23,7 @@ class WebSocketUpgradeTest {
             @Override
             public void flush(ChannelHandlerContext context) {}
         };
-        var channel = new EmbeddedChannel(fullSocket, new HttpServerCodec());
+        var channel = new EmbeddedChannel(fullSocket, new RequestDecoder(), new HttpResponseEncoder());
         String encodedFrame = "\201\005ready";
 
         WebSocketUpgrade.acceptUpgrade(channel, createUpgradeRequest());
@@ -41,7 +41,7 @@ class WebSocketUpgradeTest {
 
     @Test
     void pingsAnIdleConnectionEveryTwentySeconds() {
-        var channel = new EmbeddedChannel(new HttpServerCodec());
+        var channel = new EmbeddedChannel(new RequestDecoder(), new HttpResponseEncoder());
         WebSocketUpgrade.acceptUpgrade(channel, createUpgradeRequest());
 
         for (int pingCount = 0; pingCount < 3; pingCount++) {
