@@ -169,6 +169,90 @@ test("counts the attempts from before a supervisor has joined", async () => {
   assert.equal(await caller.waitForQueue(), "operator");
 });
 
+test("answers an incoming call that is enqueued after its creation", async () => {
+  const caller = await callAssistant({ queue: "ivr" });
+  await client.sendCommand(caller.callId, { type: "enqueue", queue: "assistant" });
+  await caller.hearMenu();
+  await caller.sendSignal({ type: "dtmf", digit: "1" });
+  await waitUntil("the caller is in sales", async () => (await caller.waitForQueue()) === "sales");
+});
+
+/** Returns the ids of the joined call and of the supervisor's leg. */
+async function addMonitor(callId: string) {
+  const { call_id, leg_id } = await client.createCall({
+    type: "originate",
+    trunk: "manual",
+    to: "2099",
+    agent_id: "supervisor",
+  });
+  await client.sendSignal(call_id, { type: "answer", leg_id, signal_sequence: 1 });
+  const joined = await client.sendCommand(callId, { type: "conference", other_call_id: call_id, role: "monitor" });
+  return { callId: joined.call_id, legId: leg_id };
+}
+
+test("after a restart, continues past a supervisor's join or hangup, and ignores a conversation and another queue's gather", async () => {
+  const [joined, monitored, talker] = [await callAssistant(), await callAssistant(), await callAssistant()];
+  await Promise.all([joined.hearMenu(), monitored.hearMenu(), talker.waitForMenu()]);
+  await assistant.kill();
+
+  await joined.sendSignal({ type: "dtmf", digit: "9" });
+  await addMonitor(joined.callId);
+  const monitor = await addMonitor(monitored.callId);
+  await monitored.sendSignal({ type: "dtmf", digit: "9" });
+  await client.sendCommand(monitor.callId, { type: "hangup", leg_id: monitor.legId });
+  const agent = await client.sendCommand(talker.callId, { type: "dial", to: "2041", agent_id: "a19" });
+  await client.sendSignal(talker.callId, { type: "answer", leg_id: agent.leg_id!, signal_sequence: 1 });
+  await talker.sendSignal({ type: "speech", text: "Thanks for your help" });
+  await client.sendSignal(talker.callId, { type: "hangup", leg_id: agent.leg_id!, signal_sequence: 2 });
+  const moved = await callAssistant({ queue: "ivr" });
+  await client.sendCommand(moved.callId, { type: "answer", leg_id: moved.legId });
+  await client.sendCommand(moved.callId, { type: "gather", leg_id: moved.legId, max_digits: 4 });
+  await moved.sendSignal({ type: "dtmf", digit: "1" });
+  await client.sendCommand(moved.callId, { type: "enqueue", queue: "assistant" });
+  await client.sendCommand(moved.callId, { type: "stop_gather", leg_id: moved.legId });
+  const { offset } = await waitUntil("the gather's end is published", async () =>
+    (await client.getJournal(moved.callId)).find(({ type }) => type === "gather.finished"),
+  );
+  assistant = startExample("assistant");
+
+  await waitUntil(
+    "the assistant has caught up",
+    async () => (await client.getSubscription("assistant")).acked_offset >= offset,
+  );
+  for (const { callId } of [talker, moved]) assert.equal((await client.getCall(callId)).status, "active");
+  await Promise.all([joined.waitForMenu(), monitored.waitForMenu()]);
+});
+
+test("counts every attempt although the journal lags, and continues after a request id conflict", async (context) => {
+  const caller = await callAssistant();
+  await caller.hearMenu();
+  await caller.sendSignal({ type: "dtmf", digit: "9" });
+  await caller.hearMenu();
+  await assistant.kill();
+  await caller.sendSignal({ type: "dtmf", digit: "9" });
+  const conflictingCaller = await callAssistant();
+  let staleReadCount = 0;
+  let conflictCount = 0;
+  const { environment } = await startProxy(context, cluster.gatewayUrls[0]!, ({ url }, response) => {
+    if (url!.startsWith(`/v1/calls/${caller.callId}/events`) && ++staleReadCount <= 3) {
+      response.writeHead(200, { "content-type": "application/json" }).end('{"events": [], "has_more": false}');
+    } else if (url === `/v1/calls/${conflictingCaller.callId}/commands`) {
+      conflictCount++;
+      const problem = { status: 422, code: "request_id_conflict", outcome: "rejected", detail: "Another command" };
+      response.writeHead(422, { "content-type": "application/problem+json" }).end(JSON.stringify(problem));
+    }
+  });
+  const instance = startExample("assistant", [], environment);
+  context.after(() => instance.stop().finally(() => (assistant = startExample("assistant"))));
+
+  await instance.waitForOutput(new RegExp(`${caller.callId}: blind_transfer`));
+  assert.equal(await caller.waitForQueue(), "operator");
+  assert.equal((await client.getJournal(caller.callId)).filter(({ type }) => type === "playback.started").length, 2);
+  await waitUntil("a command has a conflict", () => conflictCount > 0);
+  await conflictingCaller.sendSignal({ type: "hangup" });
+  await instance.kill();
+});
+
 test("acknowledges past an offline call, and serves it when it returns, also after a restart", async (context) => {
   await assistant.kill();
   context.after(() => (assistant = startExample("assistant")));

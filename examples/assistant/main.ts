@@ -1,13 +1,23 @@
 import { setTimeout } from "node:timers/promises";
-import type { Call, CallEvent, Command } from "@callswitch/sdk";
+import { type Call, type CallEvent, CallswitchError, type Command } from "@callswitch/sdk";
 import { createClient, getPartitionCount } from "../support/client.js";
 import { handleRequestError } from "../support/errors.js";
 import { findOnlyParty } from "../support/parties.js";
+import { readLineage, selectCallerEvents } from "./caller-events.js";
 import { FALLBACK_QUEUE, GATHER_TIMEOUT_MS, MAX_ATTEMPT_COUNT, MENU_PROMPT, RULES } from "./rules.js";
 
 const NAME = "assistant";
 const REQUEST_OPTIONS = { timeoutMs: 5000 };
 const RECONCILIATION_INTERVAL_MS = 5000;
+const HANDLED_TYPES: CallEvent["type"][] = [
+  "call.created",
+  "call.enqueued",
+  "leg.answered",
+  "playback.finished",
+  "speech.transcribed",
+  "dtmf.received",
+  "gather.finished",
+];
 
 const client = createClient();
 await client.createSubscription(NAME, {
@@ -24,10 +34,33 @@ const consumer = client.consumeSubscription(NAME, (event) => handleEvent(event).
 await Promise.all([consumer.done, reconcileCallsPeriodically()]);
 
 async function handleEvent(event: CallEvent): Promise<void> {
-  const command = event.leg_id && (await selectCommand(event, event.leg_id));
-  if (!command || findCallerLegId(await client.getCall(event.call_id, REQUEST_OPTIONS)) !== event.leg_id) return;
-  await client.sendCommand(event.call_id, { ...command, request_id: formatRequestId(event) }, REQUEST_OPTIONS);
-  console.log(`${event.call_id}: ${command.type}`);
+  const legId = findSubjectLegId(event);
+  if (!legId || !HANDLED_TYPES.includes(event.type)) return;
+  const events = await readCallerEvents(event.call_id, legId, event.sequence);
+  const index = events.findIndex((other) => formatRequestId(other) === formatRequestId(event));
+  if (index >= 0) await respondToEvent(event.call_id, legId, event, events.slice(0, index));
+}
+
+function findSubjectLegId(event: CallEvent): string | undefined {
+  return event.type === "call.enqueued" ? findOnlyParty(event.data.call?.legs ?? [])?.leg_id : event.leg_id;
+}
+
+/** Sends the command of `event` to `callId`, which is the event's call or a successor of it. */
+async function respondToEvent(
+  callId: string,
+  legId: string,
+  event: CallEvent,
+  earlierEvents: CallEvent[],
+): Promise<void> {
+  const command = selectCommand(event, legId, earlierEvents);
+  if (!command || findCallerLegId(await client.getCall(callId, REQUEST_OPTIONS)) !== legId) return;
+  try {
+    await client.sendCommand(callId, { ...command, request_id: formatRequestId(event) }, REQUEST_OPTIONS);
+    console.log(`${callId}: ${command.type}`);
+  } catch (error) {
+    // After a change of the rules or the expiry of a gather, an event can yield another command. Its first one stands.
+    if (!(error instanceof CallswitchError && error.code === "request_id_conflict")) throw error;
+  }
 }
 
 /** A call keeps its `queue` after a transfer to an agent, so only a caller who is alone is the assistant's. */
@@ -44,37 +77,38 @@ async function reconcileCallsPeriodically(): Promise<never> {
   for (;;) {
     await setTimeout(RECONCILIATION_INTERVAL_MS);
     const snapshot = await client.getSnapshot({ queues: [NAME] }).catch(handleRequestError);
-    const calls = snapshot?.calls.filter(findCallerLegId) ?? [];
-    await Promise.all(calls.map(({ call_id }) => reconcileCall(call_id).catch(handleRequestError)));
+    await Promise.all((snapshot?.calls ?? []).map((call) => reconcileCall(call).catch(handleRequestError)));
   }
 }
 
-/** Handles the events whose commands have no result, since the caller entered the queue or last spoke to another party. */
-async function reconcileCall(callId: string): Promise<void> {
-  const journal = await readEventsInQueue(callId);
-  const requestIds = new Set(journal.map((event) => event.request_id));
-  const startIndex =
-    journal.findLastIndex(
-      (event) => (event.type === "leg.hangup" && event.data.answered_at) || event.type === "leg.role_changed",
-    ) + 1;
-  for (const event of journal.slice(startIndex)) {
-    if (!requestIds.has(formatRequestId(event))) await handleEvent(event).catch(handleRequestError);
+/** Handles the caller's events whose commands have no result. */
+async function reconcileCall(call: Call): Promise<void> {
+  const legId = findCallerLegId(call);
+  if (!legId) return;
+  const events = await readCallerEvents(call.call_id, legId);
+  const requestIds = new Set(events.map((event) => event.request_id));
+  for (const [index, event] of events.entries()) {
+    if (findSubjectLegId(event) === legId && !requestIds.has(formatRequestId(event)))
+      await respondToEvent(call.call_id, legId, event, events.slice(0, index)).catch(handleRequestError);
   }
 }
 
-/** Returns the call's events through `lastSequence`, without those from before it last entered the assistant's queue. */
-async function readEventsInQueue(callId: string, lastSequence = Infinity): Promise<CallEvent[]> {
-  const events = (await client.getJournal(callId, REQUEST_OPTIONS)).filter(({ sequence }) => sequence <= lastSequence);
-  return events.slice(events.findLastIndex(({ type, queue }) => queue !== NAME && type !== "call.dequeued") + 1);
+/** Returns the events since `legId` entered the queue or last spoke to another party, also from before a join or split. */
+async function readCallerEvents(callId: string, legId: string, minSequence?: number): Promise<CallEvent[]> {
+  return selectCallerEvents(await readLineage(client, callId, legId, NAME, minSequence), legId, NAME);
 }
 
-/** Depends only on the call's events up to `event`, so a redelivered event yields the same command. */
-async function selectCommand(event: CallEvent, leg_id: string): Promise<Command | undefined> {
+/** Depends only on the caller's events up to `event`, so a redelivered event yields the same command. */
+function selectCommand(event: CallEvent, leg_id: string, earlierEvents: CallEvent[]): Command | undefined {
   const playMenu: Command = { type: "play", leg_id, text: MENU_PROMPT };
   const createTransfer = (queue: string): Command => ({ type: "blind_transfer", leg_id, queue });
   switch (event.type) {
     case "call.created":
       return event.data.reason === "incoming" ? { type: "answer", leg_id } : undefined;
+    case "call.enqueued": {
+      const leg = findOnlyParty(event.data.call?.legs ?? []);
+      return leg?.direction === "inbound" && !leg.answered_at ? { type: "answer", leg_id } : undefined;
+    }
     case "leg.answered":
       return playMenu;
     case "playback.finished":
@@ -91,28 +125,16 @@ async function selectCommand(event: CallEvent, leg_id: string): Promise<Command 
       return rule && createTransfer(rule.queue);
     }
     case "gather.finished": {
+      const attemptCount = earlierEvents.filter(
+        (other) => other.type === "gather.started" && other.leg_id === leg_id,
+      ).length;
+      // This gather started in another queue, or during a conversation.
+      if (attemptCount === 0) return undefined;
       const rule = RULES.find(({ digit }) => digit === event.data.digits);
       if (rule) return createTransfer(rule.queue);
-      const attemptCount = await countAttempts(event.call_id, leg_id, event.sequence);
       return attemptCount < MAX_ATTEMPT_COUNT ? playMenu : createTransfer(FALLBACK_QUEUE);
     }
     default:
       return undefined;
   }
-}
-
-/** Counts the finished gathers of `legId`, also in the calls that it was in before a join or split. */
-async function countAttempts(callId: string, legId: string, lastSequence?: number): Promise<number> {
-  const events = await readEventsInQueue(callId, lastSequence);
-  let attemptCount = events.filter(({ type, leg_id }) => type === "gather.finished" && leg_id === legId).length;
-  for (const sourceId of findSourceCallIds(events[0], legId)) attemptCount += await countAttempts(sourceId, legId);
-  return attemptCount;
-}
-
-/** Returns the calls from which `event` may have moved `legId`. */
-function findSourceCallIds(event: CallEvent | undefined, legId: string): string[] {
-  if (event?.type !== "call.joined" && event?.type !== "call.created") return [];
-  if (!event.data.legs.some(({ leg_id }) => leg_id === legId)) return [];
-  if (event.type === "call.created") return event.data.source_call_id ? [event.data.source_call_id] : [];
-  return event.data.sources.filter(({ queue }) => queue === NAME).map(({ call_id }) => call_id);
 }
