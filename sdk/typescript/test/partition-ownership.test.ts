@@ -283,6 +283,26 @@ test("resumes at the cursor if its own acknowledgment has moved that past its re
   assert.deepEqual(offsets, [1, 4]);
 });
 
+test("does not resume at the cursor of a recreated subscription", async (context) => {
+  // Like a gateway of 0.2.0, this node ignores the resumed epoch.
+  const { client } = await startMockNode(context, (response, request) => {
+    if (request.body) return sendProblem(response, 409, "consumer_superseded", "rejected");
+    if (request.url.searchParams.has("after_offset")) return sendProblem(response, 409, "cursor_conflict", "rejected");
+    startStream(response, request);
+    const isFirst = request.url.searchParams.get("attempt") === "1";
+    return isFirst ? response.end(formatEvents(0, 1)) : response.write(formatEvents(3, 4));
+  });
+  let connectionCount = 0;
+
+  const consumer = startConsumer(client, "serial", () => undefined, {
+    standby: false,
+    onConnected: () => connectionCount++,
+  });
+
+  await assert.rejects(consumer.done, { code: "consumer_superseded" });
+  assert.equal(connectionCount, 1);
+});
+
 test("stops extending the timeout of a stored offset's validation while the gateway answers nothing", async (context) => {
   const { client } = await startMockNode(context, () => undefined);
   const messages: string[] = [];

@@ -45,6 +45,8 @@ export interface StreamSink {
   onEvents(events: CallEvent[]): Promise<void>;
   /** Returns the offset to start after. The stream then reconnects, so that the gateway validates it. */
   loadOffset?: (connection: Connection) => Promise<number>;
+  /** Rejects unless the epoch of the last connection is still the subscription's. */
+  verifyEpoch?: (signal: AbortSignal) => Promise<undefined>;
   onStandby(): void;
   /** The gateway saved the connection after `requestTimeMs`. */
   onConnected(connection: Connection, requestTimeMs: number): void;
@@ -119,7 +121,7 @@ export class ResumingStream {
       const url = this.#assignedUrl ?? this.source.gateways.currentUrl;
       this.#isMoving = false;
       const attempt = new AttemptController(stopSignal);
-      const failure = await this.#readConnection(url, attempt).catch((error) => convertFailure(url, error));
+      let failure = await this.#readConnection(url, attempt).catch((error) => convertFailure(url, error));
       const timedOut = attempt.signal.aborted;
       if (failure) attempt.close();
       else this.#retainedAttempt = attempt;
@@ -135,9 +137,16 @@ export class ResumingStream {
         continue;
       }
       // This consumer's acknowledgment can move the cursor over events that its predecessor acknowledged by call.
-      if (failure.code === "cursor_conflict" && this.#hasValidatedOffset && !this.#resumesAtCursor) {
-        this.#resumesAtCursor = true;
-        continue;
+      if (
+        failure.code === "cursor_conflict" &&
+        this.#hasValidatedOffset &&
+        !this.#resumesAtCursor &&
+        this.sink.verifyEpoch
+      ) {
+        // A gateway of 0.2.0 ignores the resumed epoch, so the cursor may be that of a recreated subscription.
+        failure = await this.sink.verifyEpoch(stopSignal).catch((error) => convertFailure(url, error));
+        this.#resumesAtCursor = !failure;
+        if (!failure || stopSignal.aborted) continue;
       }
       this.#resumesAtCursor = false;
       if (!this.isTemporary(failure)) throw failure;

@@ -125,6 +125,7 @@ export class StreamConsumer implements PartitionContext {
 
   #createSink(onReady: () => void): StreamSink {
     const { loadOffset } = this.options;
+    const send = this.#sendAcknowledgment;
     return {
       loadOffset:
         loadOffset &&
@@ -147,6 +148,8 @@ export class StreamConsumer implements PartitionContext {
         await (this.#dispatching = this.#dispatcher.addEvents(events));
         this.#handleProgress();
       },
+      verifyEpoch:
+        send && (async (signal) => void (await send({ consumer_epoch: this.#consumerEpoch, offset: 0 }, { signal }))),
       onStandby: onReady,
       onConnectionEnded: () => {
         if (this.#sendAcknowledgment) this.#lease.revoke();

@@ -228,7 +228,7 @@ final class Acknowledger {
         if (stream.isReady()) {
             var unused = postFinishedOffset();
         } else if (stream.hasRetainedConnection()) {
-            var unused = postAck(createAck("offset", 0L), 0);
+            var unused = postEmptyAck();
         }
     }
 
@@ -237,8 +237,13 @@ final class Acknowledger {
         if (stream.isReady()
                 && (owner.isBufferFull() || !lease.isValid())
                 && System.nanoTime() - lastPostNanos >= TimeUnit.MILLISECONDS.toNanos(KEEPALIVE_INTERVAL_MILLIS)) {
-            var unused = postAck(createAck("offset", 0L), 0);
+            var unused = postEmptyAck();
         }
+    }
+
+    /** Moves no cursor, but fails unless the epoch is current. */
+    CompletableFuture<Void> postEmptyAck() {
+        return postAck(createAck("offset", 0L), 0);
     }
 
     private CompletableFuture<Void> postFinishedOffset() {

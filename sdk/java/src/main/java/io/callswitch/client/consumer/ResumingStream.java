@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -73,6 +74,9 @@ final class ResumingStream implements MessageConnection.Listener {
         long getHandledOffset();
 
         void onConnectionEnded();
+
+        /** Fails unless the epoch of the last connection is still the subscription's. */
+        CompletableFuture<Void> verifyEpoch();
 
         void onStandby();
 
@@ -313,7 +317,7 @@ final class ResumingStream implements MessageConnection.Listener {
                 && !validatingOffset
                 && !resumesAtCursor;
         if (resumesAtCursor) {
-            setTimer(0, this::connect);
+            connectIfEpochIsCurrent(failure);
             return;
         }
         if (!policy.recordFailure(failure)) {
@@ -328,6 +332,27 @@ final class ResumingStream implements MessageConnection.Listener {
         setTimer(policy.takeDelayMillis(failure, failed, connectingMillis), this::connect);
         sink.onReadComplete();
         listener.onDisconnected(failure);
+    }
+
+    /** A gateway of 0.2.0 ignores the resumed epoch, so the cursor of {@code conflict} may be that of a recreated subscription. */
+    private void connectIfEpochIsCurrent(CallswitchException conflict) {
+        long expectedAttemptCount = attemptCount;
+        var unused = sink.verifyEpoch()
+                .whenCompleteAsync(
+                        (ignored, error) -> {
+                            if (closed || attemptCount != expectedAttemptCount) {
+                                return;
+                            }
+                            if (error == null) {
+                                connect();
+                            } else {
+                                onFailure(
+                                        StreamConsumer.unwrapFailure(error) instanceof CallswitchException failure
+                                                ? failure
+                                                : conflict);
+                            }
+                        },
+                        loop);
     }
 
     private Event createEvent(byte[] bytes, int start, int end) {
