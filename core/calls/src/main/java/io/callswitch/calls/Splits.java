@@ -83,25 +83,25 @@ final class Splits {
         }
         String newLegId = "";
         if (!command.getTo().isEmpty()) {
+            // The customer may still be in the source, but does not move with an agent.
+            WireCall movedCall = WireCall.encodeState(split.moved.build());
             Leg newLeg = LegCommands.createLeg(
                             CallIds.formatLegId(split.moved.getCallId(), 1),
                             command,
-                            Customers.isCustomer(leg)
-                                    ? leg.getPhoneNumber()
-                                    : Customers.selectDefaultFrom(editor.getCall()),
+                            Customers.isCustomer(leg) ? leg.getPhoneNumber() : Customers.selectDefaultFrom(movedCall),
                             leg.getTrunk(),
                             transition.getNowMicros())
                     .toLeg();
             split.moved.addLegs(newLeg).setCreatedLegCount(1).setReleasePolicy(Hangups.selectReleasePolicy(command));
             boolean dialsCustomer =
                     !Customers.isCustomer(leg) && command.getAgentId().isEmpty();
-            if (dialsCustomer && Customers.isFromDepartedCustomer(editor.getCall())) {
+            if (dialsCustomer && Customers.isFromDepartedCustomer(movedCall)) {
                 split.moved
                         .setFrom(editor.getCall().getTo())
                         .setTo(newLeg.getTo())
                         .setCaller(newLeg.getTo())
                         .clearFromCustomer();
-            } else if (dialsCustomer && Customers.hasCallerDeparted(editor.getCall())) {
+            } else if (dialsCustomer && Customers.hasCallerDeparted(movedCall)) {
                 split.moved.setCaller(newLeg.getTo());
             }
             editor.addAgent(newLeg.getAgentId());

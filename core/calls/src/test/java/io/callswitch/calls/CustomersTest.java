@@ -53,6 +53,26 @@ class CustomersTest extends CallFixture {
     }
 
     @Test
+    void dropsConnectedOutboundCustomerInBlindTransferOfAgent() {
+        sendLegCommand(agent, "'blind_transfer','to':'+15550178'");
+
+        assertThat(readCall(agent).get("caller").asString()).isEqualTo("+15550178");
+        assertThat(readCall(agent).toString()).doesNotContain(NUMBER);
+    }
+
+    @Test
+    void dropsConnectedInboundCustomerInBlindTransferOfAgent() {
+        String dialedAgent = answerLeg(dialAgent(createCaller(), "a2"));
+        String target = sendLegCommand(dialedAgent, "'blind_transfer','to':'+15550178'")
+                .get("leg_id")
+                .asString();
+
+        assertThat(node.directives.get(target).getFrom()).isEqualTo("800");
+        assertThat(readCall(target).get("caller").asString()).isEqualTo("+15550178");
+        assertThat(readCall(target).get("from").asString()).isEqualTo("800");
+    }
+
+    @Test
     void presentsCompanyNumberToAgentAfterOutboundCustomerHasLeft() {
         sendSignal(customer, "'hangup'");
 
