@@ -25,6 +25,11 @@ public interface CallContext {
         return false;
     }
 
+    /** Returns whether the current signal of {@code leg}, which has no {@code occurred_at}, may be a retry from before {@code timeMicros}. */
+    default boolean mayHaveBeenPostedBefore(WireLeg leg, long timeMicros) {
+        return false;
+    }
+
     /** Returns whether a delayed signal of {@code leg} can be expected soon. */
     default boolean isReachable(WireLeg leg) {
         return true;

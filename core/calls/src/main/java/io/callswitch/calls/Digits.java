@@ -110,7 +110,7 @@ public final class Digits {
 
     /** Returns whether the time at which the owner applies {@code signal}, or a later one of {@code leg}, can change its masking or its gather. */
     static boolean dependsOnReceiptTime(WireLeg leg, Signal signal, InputTime time) {
-        return time.clusterMicros() == 0
+        return (time.clusterMicros() == 0 || signal.getClusterTimeMicros() == 0)
                 && (signal.getOccurredAtMicros() == 0
                         || leg.isMasked()
                         || leg.getUnmaskedAtMicros() != 0

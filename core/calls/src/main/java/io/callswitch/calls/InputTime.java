@@ -13,13 +13,38 @@ record InputTime(long occurredAtMicros, long clusterMicros, long receivedAtMicro
     private static final long MAX_UNKNOWN_DELAY_MICROS = 60_000_000;
 
     /** Ignores a cluster time in the future, which shows that the cluster's clock has moved back. */
-    static InputTime ofSignal(Signal signal, long occurredAtMicros, CallContext context) {
+    static InputTime ofSignal(WireLeg leg, Signal signal, long occurredAtMicros, CallContext context) {
         long nowMicros = context.getNowMicros();
+        long maskingEndMicros = findOvertakingMaskingEnd(leg, signal, context);
+        if (maskingEndMicros != 0) {
+            // The event must have the earlier time, so that its reducer counts no key. Format 2 has only occurred_at.
+            return context.canWriteFormat3()
+                    ? new InputTime(occurredAtMicros, maskingEndMicros - 1, nowMicros)
+                    : new InputTime(SignalTime.toTrunkMicros(leg, maskingEndMicros - 1), 0, nowMicros);
+        }
         long clusterMicros = signal.getClusterTimeMicros();
         boolean usable = context.canWriteFormat3()
                 && clusterMicros > 0
                 && clusterMicros <= nowMicros + SignalTime.MAX_CLOCK_SKEW_MICROS;
         return new InputTime(occurredAtMicros, usable ? Math.min(clusterMicros, nowMicros) : 0, nowMicros);
+    }
+
+    /** Returns the end of a masking that a key or speech without {@code occurred_at} may precede, or 0 if there is none. */
+    private static long findOvertakingMaskingEnd(WireLeg leg, Signal signal, CallContext context) {
+        if (signal.getOccurredAtMicros() != 0 || signal.getClusterTimeMicros() != 0) {
+            return 0;
+        }
+        long endMicros = Math.max(leg.getUnmaskedAtMicros(), leg.getMaskingEndedAtMicros());
+        long ageMicros = context.getNowMicros() - endMicros;
+        if (endMicros == 0 || ageMicros < -SignalTime.MAX_CLOCK_SKEW_MICROS || ageMicros >= MAX_UNKNOWN_DELAY_MICROS) {
+            return 0;
+        }
+        // Keys arrive in order, so none precedes a key that ended the masking or that a later gather has counted.
+        boolean followsLaterKey = endMicros != leg.getUnmaskedAtMicros()
+                || !leg.getCountingGather().getDigits().isEmpty();
+        boolean maskable =
+                signal.getType() == Signal.Type.SPEECH || (signal.getType() == Signal.Type.DTMF && !followsLaterKey);
+        return maskable && context.mayHaveBeenPostedBefore(leg, endMicros) ? endMicros : 0;
     }
 
     /** Returns the best estimate of the signal's time on the cluster's clock. */

@@ -30,7 +30,7 @@ final class Signals {
         CallEditor editor = transition.editCall(call);
         long occurredAtMicros = resolveOccurredAt(leg, signal, context.getNowMicros());
         long timeMicros = CallEngine.resolveSignalMicros(leg, signal, context);
-        InputTime inputTime = InputTime.ofSignal(signal, occurredAtMicros, context);
+        InputTime inputTime = InputTime.ofSignal(leg, signal, occurredAtMicros, context);
         if (Digits.needsWithheldDigit(leg, signal, inputTime)) {
             return new SignalResult.DigitWithheld();
         }
@@ -60,8 +60,8 @@ final class Signals {
             editor.skipSignal(leg, expectedSequence, _ -> {});
             return new SignalResult.Skipped(transition.build());
         }
-        editor.emitEvent(
-                event.setLegId(signal.getLegId()).setSignal(expectedSequence, occurredAtMicros, signal.getUserData()));
+        editor.emitEvent(event.setLegId(signal.getLegId())
+                .setSignal(expectedSequence, inputTime.occurredAtMicros(), signal.getUserData()));
         if (signal.getType() == Signal.Type.HANGUP) {
             Hangups.completeHangup(editor, List.of(leg), Reason.HANGUP);
         } else if (precedesCommand && context.canWriteFormat3()) {

@@ -148,6 +148,10 @@ public final class WireLeg extends WireMessage {
         return getLong(Leg.MASKING_ENDED_AT_MICROS_FIELD_NUMBER);
     }
 
+    public long getCreatedAtMicros() {
+        return getLong(Leg.CREATED_AT_MICROS_FIELD_NUMBER);
+    }
+
     boolean hasUnreliableClock() {
         return hasField(Leg.CLOCK_UNRELIABLE_FIELD_NUMBER);
     }

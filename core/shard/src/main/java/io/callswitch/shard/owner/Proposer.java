@@ -10,6 +10,7 @@ import io.callswitch.protocol.CallIds;
 import io.callswitch.protocol.ErrorCode;
 import io.callswitch.protocol.Problem;
 import io.callswitch.protocol.Trunks;
+import io.callswitch.protocol.proto.Signal;
 import io.callswitch.protocol.recovery.CounterRange;
 import io.callswitch.protocol.recovery.Generation;
 import io.callswitch.protocol.wire.WireWriter;
@@ -50,6 +51,7 @@ final class Proposer implements CallContext {
     private final ProposalQueue proposals;
     private final InFlightBudget inFlightBudget = new InFlightBudget();
     private final SignalProgress signalProgress;
+    private final UntimedSignals untimedSignals = new UntimedSignals();
     private final LegLiveness liveness;
     private final LongArrayList releasedLegKeys = new LongArrayList();
     private final List<TransactionId> finishedTransactions = new ArrayList<>();
@@ -120,6 +122,15 @@ final class Proposer implements CallContext {
 
     SignalProgress getSignalProgress() {
         return signalProgress;
+    }
+
+    void recordSignalReceipt(WireCall call, Signal signal) {
+        untimedSignals.recordReceipt(call, signal, getNowMicros(), signalProgress.getServingMicros());
+    }
+
+    @Override
+    public boolean mayHaveBeenPostedBefore(WireLeg leg, long timeMicros) {
+        return untimedSignals.mayHaveBeenPostedBefore(leg, timeMicros);
     }
 
     LegLiveness getLiveness() {

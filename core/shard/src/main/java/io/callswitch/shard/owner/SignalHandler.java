@@ -133,10 +133,11 @@ final class SignalHandler {
 
     /** Handles the signal in {@code call} and returns null, or returns the id of the call that its leg moved to. */
     private @Nullable String applySignal(RequestTask task, WireCall call) {
+        Signal signal = task.getRequest().getSignal();
+        proposer.recordSignalReceipt(call, signal);
         if (locks.waitIfLocked(call, task)) {
             return null;
         }
-        Signal signal = task.getRequest().getSignal();
         SignalResult result = isOfAnotherTrunk(task.getRequest(), call)
                 ? new SignalResult.UnknownLeg()
                 : CallEngine.applySignal(call, signal, proposer);

@@ -150,7 +150,7 @@ final class SignalProgress {
         return node.actionClock().getWallMicros() - timeMicros > getServingMicros() + MIN_OUTAGE_MICROS;
     }
 
-    private long getServingMicros() {
+    long getServingMicros() {
         long nowMicros = node.actionClock().getMonotonicMicros();
         return wasPaused(nowMicros) ? 0 : nowMicros - servingSinceMicros;
     }
