@@ -10,5 +10,7 @@
 
 **Test:** `RaftLogTest.opensWithoutVisitingEachEntry`.
 
-In the reproduction, commands took at most 0.17 s during three reads of the plan, and there was no election. During the recovery itself one took
-0.74 s on a shared machine, which is above the reproduction's limit of 0.5 s; its cause was not examined.
+The remaining delay, while the recovered feed takes the backlog, followed the machine's load. With six nodes on 8 shared cores, the reproduction's longest
+command took 0.42 s at a load average of 27, and 1.42 s at one of about 55; its limit is 0.5 s. In the first of these runs, each switch node's core thread ran for
+under 1 s of 9 s, and waited 5 s for a core. Neither run had an election or a failed command. No run was made on an idle machine.
+`RecoveryTest.delaysNoCommandWhileARecoveredFeedTakesTheBacklog` shows in simulated time that no step of the recovery makes a command wait.

@@ -452,6 +452,39 @@ class RecoveryTest {
     }
 
     @Test
+    void delaysNoCommandWhileARecoveredFeedTakesTheBacklog() {
+        List<String> callIds = Stream.generate(() -> traffic.createCall().getCallId())
+                .limit(12)
+                .toList();
+        cluster.loseDisks(List.of("gateway-2", "gateway-3"));
+        List<Long> latenciesMicros = new ArrayList<>();
+        int commandCount = 3000;
+        for (int index = 0; index < commandCount; index++) {
+            if (index == 2000) {
+                var recovery = cluster.getEntryNode().getController().getRecovery();
+                recovery.readPlan(
+                        /* forced= */ false,
+                        plan -> recovery.executePlan(plan.getId(), /* forced= */ false, TestCluster::getValue));
+            }
+            long startMicros = simulation.getNowMicros();
+            Command.Type type =
+                    index / callIds.size() % 2 == 0 ? Command.Type.START_RECORDING : Command.Type.STOP_RECORDING;
+            cluster.submitCommand(
+                    callIds.get(index % callIds.size()),
+                    traffic.createCommand(type).build(),
+                    result -> {
+                        TestCluster.getValue(result);
+                        latenciesMicros.add(simulation.getNowMicros() - startMicros);
+                    });
+            simulation.runFor(5000);
+        }
+        simulation.runFor(SECOND);
+
+        assertThat(cluster.readFeed("gateway-2")).hasSizeGreaterThan(commandCount);
+        assertThat(latenciesMicros).hasSize(commandCount).allMatch(micros -> micros < SECOND / 10);
+    }
+
+    @Test
     void plansFromNewestTopologyThroughNodeThatMissedAdditions() {
         isolateNodes("gateway-4");
         for (String nodeId : List.of("switch-4", "switch-5", "switch-6")) {
