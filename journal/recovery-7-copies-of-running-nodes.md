@@ -14,8 +14,11 @@ leaves the live calls at its next event. One with no later event is withdrawn, b
 
 Renumbering the earlier events was rejected, since calls would stay down while every segment is rewritten. Placeholder events would reach every reader.
 
-**Cost:** The first plan reads one segment on each copy. The earlier events still expire if a gateway or sequencer is down or has its replica open, if
-the cluster has format 2, or if the copied log holds the entries of another recovery.
+**Cost:** The first plan reads one segment on each copy.
+
+**Open:** The earlier events still expire if a gateway or sequencer is down or has its replica open, if
+the cluster has format 2, or if the copied log holds the entries of another recovery. A node that has not reported may hold the gap's events,
+which closing the gap would discard. The expected failure is `RestoreTest.keepsTheEventsOfOldSegmentsIfOneCopyStartsAfterTheRecovery`.
 
 **Test:** `RestoreTest.keepsTheEventsOfCopiesWhoseSegmentsAreOlderThanTheirLogs` and `expiresOnlyTheCursorsBeforeAGapInTheSegmentsOfAllCopies`.
 

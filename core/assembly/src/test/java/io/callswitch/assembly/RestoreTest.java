@@ -25,6 +25,7 @@ import io.callswitch.replication.ReplicatedLog;
 import io.callswitch.replication.ReplicationSettings;
 import io.callswitch.replication.proto.RecoveryCause;
 import io.callswitch.storage.StorageSettings;
+import io.callswitch.testing.ExpectedFailure;
 import io.callswitch.testkit.MessageInterceptor;
 import io.callswitch.testkit.SimulatedDisk;
 import java.util.LinkedHashMap;
@@ -329,23 +330,13 @@ class RestoreTest {
 
     @Test
     void keepsTheEventsOfCopiesWhoseSegmentsAreOlderThanTheirLogs() {
-        createAndEndCalls(20);
-        List<String> oldestCallIds = cluster.readFeed("gateway-1").stream()
-                .limit(5)
-                .map(Event::getCallId)
-                .toList();
-        createAndEndCalls(200);
-        compactGatewayLogs();
-        stopNodes(nodeIds);
-        cluster.gatewayIds.forEach(nodeId -> keepOldestSegments(nodeId, 1));
+        assertRecoveryKeepsEventsOfOldSegments(List.of());
+    }
 
-        startFromCopies(copyDisks(nodeIds));
-        cluster.recoverGroups();
-
-        assertThat(cluster.readFeed("gateway-1"))
-                .as("events of the copies")
-                .extracting(Event::getCallId)
-                .containsAll(oldestCallIds);
+    @Test
+    @ExpectedFailure(bug = "recovery-7", message = "events of the copies")
+    void keepsTheEventsOfOldSegmentsIfOneCopyStartsAfterTheRecovery() {
+        assertRecoveryKeepsEventsOfOldSegments(List.of("gateway-4"));
     }
 
     @ParameterizedTest
@@ -438,6 +429,32 @@ class RestoreTest {
         assertThat(result).as("result of the move").isInstanceOf(Result.Failure.class);
         assertThat(result.toString()).contains("has seen a later state of switch-1");
         assertThat(small.readPlan().outdatedNodeIds()).containsExactly("switch-1");
+    }
+
+    private void assertRecoveryKeepsEventsOfOldSegments(List<String> lateNodeIds) {
+        createAndEndCalls(20);
+        List<String> oldestCallIds = cluster.readFeed("gateway-1").stream()
+                .limit(5)
+                .map(Event::getCallId)
+                .toList();
+        createAndEndCalls(200);
+        compactGatewayLogs();
+        stopNodes(nodeIds);
+        cluster.gatewayIds.forEach(nodeId -> keepOldestSegments(nodeId, 1));
+
+        startFromCopies(copyDisks(nodeIds));
+        stopNodes(lateNodeIds);
+        cluster.simulation.runFor(5 * SECOND);
+        assertThat(getValue(cluster.executePlan(cluster.readPlan().getId())).groups())
+                .hasSize(GROUP_COUNT);
+        lateNodeIds.forEach(cluster::startNode);
+        cluster.simulation.runFor(5 * SECOND);
+        cluster.waitUntilServing();
+
+        assertThat(cluster.readFeed("gateway-1"))
+                .as("events of the copies")
+                .extracting(Event::getCallId)
+                .containsAll(oldestCallIds);
     }
 
     private void compactGatewayLogs() {
