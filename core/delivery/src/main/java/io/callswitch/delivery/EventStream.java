@@ -30,7 +30,7 @@ public final class EventStream {
 
     private volatile StreamState state = StreamState.OPENING;
     private volatile boolean socketBlocked;
-    private volatile long startOffset;
+    private volatile long startOffset = Long.MAX_VALUE;
     private volatile long lastSentOffset;
     private volatile @Nullable PartitionGate gate;
     private Partition partition = Partition.ALL;
@@ -141,7 +141,7 @@ public final class EventStream {
         return hasSentEvent;
     }
 
-    /** Returns the offset after which the stream started, or 0 before its start. Thread-safe. */
+    /** Returns the offset after which the stream started, or {@code Long.MAX_VALUE} before its start. Thread-safe. */
     long getStartOffset() {
         return startOffset;
     }

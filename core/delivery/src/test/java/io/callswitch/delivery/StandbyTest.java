@@ -85,6 +85,22 @@ class StandbyTest {
     }
 
     @Test
+    void waitsForAnInstanceWhoseReconnectIsResetBeforeItsReadyMessage() {
+        node.createSubscription(ALL);
+        RecordingSink active = connectBalanced("active", 0, /* standby= */ true);
+        RecordingSink standby = connectBalanced("standby", 0, /* standby= */ true);
+        node.publishEvents("sales", 3);
+        active.disconnect();
+
+        RecordingSink resumed = startBalanced("active", 0, /* standby= */ false);
+        node.feed.entryBeforeConnect = resumed::disconnect;
+        node.simulation.runFor(SECOND_MICROS);
+
+        assertThat(resumed.ready).isFalse();
+        assertThat(standby.offsets).isEmpty();
+    }
+
+    @Test
     void takesThePartitionOfADisconnectedInstanceAtOnceIfEveryEventIsAcknowledged() {
         node.createSubscription(ALL);
         RecordingSink active = connectBalanced("active", 0, /* standby= */ true);
