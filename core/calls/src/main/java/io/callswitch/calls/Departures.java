@@ -26,7 +26,7 @@ final class Departures {
         long aloneMicros = Math.max(cause.micros(), Math.min(earliestMicros, editor.getNowMicros()));
         // The state does not show whether a target that failed after aloneMicros already rang then.
         boolean mayHaveWaited = call.getRingingThroughMicros() > aloneMicros + SignalTime.MAX_CLOCK_SKEW_MICROS
-                && call.listParties().stream().anyMatch(leg -> Releases.canWaitForTarget(call, leg));
+                && call.listParties().stream().anyMatch(leg -> Releases.canWaitForTarget(call, leg, leg.isAnswered()));
         return new EndTime(aloneMicros, cause.estimated() || mayHaveWaited);
     }
 }

@@ -70,7 +70,8 @@ final class Hangups {
             // The join, split or departure at releaseMicros ran without this hangup, which might have prevented it.
             editor.limitPartiesLiveMicros(departureMicros);
         }
-        for (WireLeg leg : Releases.selectLegs(editor.getCall(), departedLegs, editor.getReleaseCause())) {
+        for (WireLeg leg :
+                Releases.selectLegs(editor.getCall(), departedLegs, editor.getReleaseCause(), editor.getNowMicros())) {
             if (departureMicros < releaseMicros && editor.hasPendingHangup(leg, releaseMicros)) {
                 // That hangup ends the leg. If it follows departureMicros, it waits for this action.
                 editor.requireSignals(leg, departureMicros);

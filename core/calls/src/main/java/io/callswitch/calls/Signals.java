@@ -38,7 +38,9 @@ final class Signals {
                 leg.hasGather() && Digits.isAfterTimeout(leg, inputTime) && !Digits.outlastsCall(call, leg);
         boolean changesGather = afterTimeout || (leg.hasGather() && signal.getType() == Signal.Type.DTMF);
         if (signal.getType() == Signal.Type.HANGUP
-                || (changesGather && mayFollowRelease(call, leg, signal, inputTime))) {
+                || (changesGather
+                        && mayFollowRelease(call, leg, signal, inputTime)
+                        && canReachOtherTrunks(call, leg, context))) {
             requireEarlierSignals(transition, call, signal.getLegId(), timeMicros);
             expireEarlierTimers(editor, signal.getLegId(), timeMicros, context);
             leg = editor.getCall().findLeg(signal.getLegId());
@@ -92,6 +94,12 @@ final class Signals {
                 Releases.isReleasable(call, leg) || CallEngine.isDue(leg.getRingDeadlineMicros(), timeMicros);
         return CallEngine.isDue(call.getEndDeadlineMicros(), timeMicros)
                 || (releasable && !Digits.dependsOnReceiptTime(leg, signal, inputTime));
+    }
+
+    /** A timer waits for an unreachable trunk and a signal does not, so only a hangup may fire it meanwhile. */
+    private static boolean canReachOtherTrunks(WireCall call, WireLeg leg, CallContext context) {
+        String trunk = leg.getTrunk();
+        return call.getLegs().stream().allMatch(other -> other.hasTrunk(trunk) || context.isReachable(other));
     }
 
     /** An earlier hangup or ring timeout of another leg may release the leg {@code legId} before its signal at {@code timeMicros}. */

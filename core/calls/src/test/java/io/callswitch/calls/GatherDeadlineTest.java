@@ -51,6 +51,17 @@ class GatherDeadlineTest extends CallFixture {
     }
 
     @Test
+    void firesInterDigitTimeoutOfDelayedKeyBeforeEnd() {
+        String caller = answerLeg(createLeg("'incoming','to':'800','max_duration_ms':4000"));
+        sendLegCommand(caller, "'gather','max_digits':2,'inter_digit_timeout_ms':2000");
+        node.advanceClock(8000);
+        sendSignalAt(caller, "'dtmf','digit':'1'", -7000);
+        node.advanceTime(0);
+
+        assertThat(node.findValues("gather.finished", "/data/reason")).containsExactly("inter_digit_timeout");
+    }
+
+    @Test
     void timesOutGatherBeforeLaterHangupOfPeer() {
         assertThat(runGatherWithDelayedHangupOfPeer(2000)).containsExactly("timeout");
     }

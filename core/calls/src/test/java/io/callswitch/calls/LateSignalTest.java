@@ -31,6 +31,50 @@ class LateSignalTest extends CallFixture {
         assertThat(listLiveLegs()).isEqualTo(delayMillis == 2_000 ? agents : List.of());
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"answered", "transfer", "bridge", "customer"})
+    void ignoresAnswersAfterDelayedHangupForRelease(String firstTarget) {
+        String caller = createCaller();
+        switch (firstTarget) {
+            case "answered" -> answerLeg(dialAgent(caller, "a"));
+            case "transfer" -> sendLegCommand(caller, "'blind_transfer','to':'1'");
+            case "bridge" -> joinCalls(caller, "'bridge'", createAgent("a"));
+            default -> dialLeg(caller, "'to':'1'");
+        }
+        String second = dialAgent(caller, "b");
+        node.advanceTime(7_000);
+        listLiveLegs().stream()
+                .filter(leg -> !leg.equals(caller) && !(leg.equals(second) && firstTarget.equals("customer")))
+                .forEach(this::answerLeg);
+        sendSignalAt(caller, "'hangup'", -4_000);
+
+        assertThat(listLiveLegs()).isEmpty();
+    }
+
+    @Test
+    void keepsAnsweredAgentsAfterClockOfOwnerMovesBack() {
+        String caller = createCaller();
+        List<String> agents = List.of(answerLeg(dialAgent(caller, "a")), answerLeg(dialAgent(caller, "b")));
+        node.advanceClock(-60_000);
+        sendLegCommand(caller, "'hangup'");
+
+        assertThat(listLiveLegs()).isEqualTo(agents);
+    }
+
+    @Test
+    @ExpectedFailure(bug = "records-2", message = "live legs")
+    void releasesLateAnswersAfterThirdAgentHasLeft() {
+        String caller = createCaller();
+        List<String> agents = List.of(dialAgent(caller, "a"), dialAgent(caller, "b"), dialAgent(caller, "c"));
+        node.advanceTime(7_000);
+        agents.forEach(this::answerLeg);
+        node.advanceTime(2_000);
+        sendSignal(agents.getLast(), "'hangup'");
+        sendSignalAt(caller, "'hangup'", -7_000);
+
+        assertThat(listLiveLegs()).as("live legs").isEmpty();
+    }
+
     @Test
     @ExpectedFailure(bug = "calls-2", message = "talk_ms")
     void endsDialedLegAtUndeliveredHangupOfCaller() {

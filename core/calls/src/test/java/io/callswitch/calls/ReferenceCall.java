@@ -65,12 +65,7 @@ final class ReferenceCall {
                 || (answered.isEmpty() && parties.stream().noneMatch(leg -> leg.inbound));
         boolean onlyTargetsLeft =
                 departedLegs.stream().filter(ReferenceLeg::isAudible).noneMatch(leg -> leg.inbound || leg.isAnswered());
-        if (!onlyTargetsLeft
-                && !hasCaller
-                && answered.size() > 1
-                && answered.stream().allMatch(leg -> leg.setUpMillis > causeMillis + 1000)
-                && parties.stream().noneMatch(leg -> leg.keepAlone)
-                && !parties.contains(waitingLeg)) {
+        if (!onlyTargetsLeft && parties.size() > 1 && isReleasedWithoutLateAnswers(parties, causeMillis + 1000)) {
             return listReleasableLegs();
         }
         if (bridged && !onlyTargetsLeft && lacksCustomer && parties.size() > 1 && !parties.contains(waitingLeg)) {
@@ -80,6 +75,21 @@ final class ReferenceCall {
                 ? parties.getFirst().keepAlone || parties.contains(waitingLeg) || (hasCaller && !bridged)
                 : hasCaller || answered.size() > 1 || (answered.size() == 1 && !answered.getFirst().agent);
         return continues || (failure && keepOnFailure) ? List.of() : listReleasableLegs();
+    }
+
+    private boolean isReleasedWithoutLateAnswers(List<ReferenceLeg> parties, long limitMillis) {
+        List<ReferenceLeg> answered = parties.stream()
+                .filter(leg -> leg.isAnswered() && leg.setUpMillis <= limitMillis)
+                .toList();
+        boolean waited = parties.contains(waitingLeg) || (legs.contains(answeredLeg) && answeredMillis > limitMillis);
+        if (answered.size() > 1 || waited || parties.stream().anyMatch(leg -> leg.keepAlone)) {
+            return false;
+        }
+        boolean lacksCustomer = parties.stream().allMatch(leg -> leg.agent)
+                || (answered.isEmpty() && parties.stream().noneMatch(leg -> leg.inbound));
+        return (bridged && lacksCustomer)
+                || (parties.stream().allMatch(leg -> leg.origin.equals("dial"))
+                        && answered.stream().allMatch(leg -> leg.agent));
     }
 
     /** Returns the legs of which an attended transfer must keep one. */

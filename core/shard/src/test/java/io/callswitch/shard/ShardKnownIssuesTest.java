@@ -8,6 +8,7 @@ import io.callswitch.protocol.ErrorCode;
 import io.callswitch.protocol.Trunks;
 import io.callswitch.protocol.proto.Command;
 import io.callswitch.protocol.proto.CommandResult;
+import io.callswitch.protocol.proto.Event.Reason;
 import io.callswitch.protocol.proto.EventType;
 import io.callswitch.protocol.proto.Signal;
 import io.callswitch.shard.owner.JoinCodec;
@@ -162,6 +163,31 @@ class ShardKnownIssuesTest {
     }
 
     @Test
+    void firesRingTimerFromOutageBeforeCommand() {
+        runCommand(cluster.createCommand(Command.Type.DIAL).setTo("200").setRingTimeoutMs(2000));
+        pauseSwitchNodes();
+        runCommand(cluster.createCommand(Command.Type.HANGUP));
+        cluster.runFor(SECOND);
+
+        assertThat(cluster.feed.getEvents(EventType.LEG_HANGUP).getFirst().getReason())
+                .isEqualTo(Reason.RING_TIMEOUT);
+    }
+
+    @Test
+    @ExpectedFailure(bug = "records-1", message = "retried hangup")
+    void savesPostedHangupFromOutageBeforeCommand() {
+        TestCluster.NODE_IDS.forEach(id -> cluster.getNode(id).formats.raiseActiveFormat(3));
+        Signal hangup = TestCluster.createSignal(call, 1, Signal.Type.HANGUP).toBuilder()
+                .setOccurredAtMicros(cluster.getMachine(GATEWAY).getWallMicros() + SECOND)
+                .build();
+        pauseSwitchNodes();
+        cluster.sendCommand(call.getCallId(), cluster.createCommand(Command.Type.HANGUP));
+        cluster.runFor(SECOND / 2);
+
+        assertThat(cluster.sendSignal(hangup).awaitError()).as("retried hangup").isNull();
+    }
+
+    @Test
     void runsCommandOnManualLegAtOnceAfterHandoff() {
         cluster.runFor(5 * SECOND);
         long startMicros = cluster.simulation.getNowMicros();
@@ -277,6 +303,13 @@ class ShardKnownIssuesTest {
         machine.start(TestTrunk::new).knowsLegs = false;
         cluster.runFor(3 * SECOND);
         assertBilledDuration(23 * SECOND);
+    }
+
+    private void pauseSwitchNodes() {
+        TestCluster.SWITCH_IDS.forEach(id -> cluster.getMachine(id).pause());
+        cluster.runFor(6 * SECOND);
+        TestCluster.SWITCH_IDS.forEach(id -> cluster.getMachine(id).resume());
+        cluster.runFor(3 * SECOND / 2);
     }
 
     private void assertBilledDuration(long minMicros) {

@@ -312,6 +312,22 @@ class BillingScenariosTest {
     }
 
     @Test
+    void keepsUndeliveredAnswerDespiteKeyAfterMaxDuration() {
+        CommandResult caller = scenario.createCall(",'max_duration_ms':8000");
+        scenario.sendCommand(
+                caller.getCallId(), "{'type':'gather','max_digits':4,'leg_id':'" + caller.getLegId() + "'}");
+        CommandResult agent = dialAgentWithUndeliveredAnswer(caller);
+        runSeconds(1);
+        scenario.client.submitSignal(
+                Scenario.createSignal(caller, 1, Signal.Type.DTMF).setDigit("1").build());
+        runSeconds(1);
+        scenario.simulation.getNetwork().heal();
+        runSeconds(3);
+
+        assertBill(agent, Reason.MAX_DURATION, 5, false);
+    }
+
+    @Test
     void timesOutGatherWhileTrunkOfPeerIsUnreachable() {
         CommandResult caller = originateCall("100", "");
         CommandResult agent = scenario.sendCommand(caller.getCallId(), "{'type':'dial','to':'1','trunk':'manual'}");

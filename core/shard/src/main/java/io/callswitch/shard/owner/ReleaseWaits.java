@@ -88,6 +88,13 @@ final class ReleaseWaits {
                     .filter(leg -> !leg.hasTrunk(Trunks.MANUAL) || proposer.mayLackSignals(leg, firstRunMicros))
                     .toList();
         }
+        long deadlineMicros = call.getNextDeadlineMicros();
+        if (deadlineMicros <= firstRunMicros) {
+            // The overdue timer must fire first, and waits for the retried signals of the manual trunk.
+            Stream<WireLeg> manualLegs = call.getLegs().stream()
+                    .filter(leg -> leg.hasTrunk(Trunks.MANUAL) && proposer.mayLackSignals(leg, deadlineMicros));
+            legs = Stream.concat(legs.stream(), manualLegs).toList();
+        }
         if (wait != null && wait.requestedAtMicros < firstRunMicros) {
             // The last report cannot cover this command.
             wait.requestedInTick = false;
