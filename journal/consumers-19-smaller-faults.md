@@ -1,7 +1,8 @@
-# Nine smaller faults
+# Nine smaller faults (one partly open)
 
 - **Found by:** an independent test of consumers and SDKs (a model).
 - **Symptom:** `blocked` stayed false for a live stream, a snapshot's `search` missed `caller` and text with a quote or backslash, a filter refused a long value above U+FFFF, and a stream ignored `?application=`.
 - **Cause:** Each had its own: a check only during catch-up, an omitted field, a comparison with escaped JSON, a length in UTF-16 units, and an unread parameter.
 - **Fix:** Each is corrected; another application's name gets 400. `tail --agent-ids ,` is refused (`CommandLineTest`). The fixes of signals-11 and limits-11 cover escaped attribute keys and a request after a 400. Java's `createSubscription` omits the default `partitions` and `order`, which 0.1.0 refused as unknown fields.
 - **Test:** `StandbyTest`, `CallSearchTest`, `FilterLimitsTest`, `SubscriptionRequestsTest` and `ConsumerApiTest`.
+- **Open:** The original script still sees `blocked: false` if the events stop right after the socket is full. By reading, the check uses the channel's writability, which holds until 128 KiB wait behind the socket. No fix was tried, and no test shows it.

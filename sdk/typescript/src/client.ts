@@ -261,7 +261,7 @@ export class CallswitchClient {
   ): Promise<T> {
     const options = { ...requestOptions, route: this.#owners?.routeRequest(callId) };
     return this.#usesWebSocket
-      ? this.#requests.sendWebSocketMessage(this.#commandNodes, { call_id: callId, [kind]: body }, path, body, options)
+      ? this.#requests.sendWebSocketMessage(this.#commandNodes, { callId, kind }, path, body, options)
       : this.#requests.sendHttp(this.#commandNodes, "POST", path, body, options);
   }
 

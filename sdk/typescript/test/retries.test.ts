@@ -1,6 +1,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { waitUntil } from "@callswitch/testing";
+import { WebSocketServer } from "ws";
 import { CallswitchClient, type CallswitchError, type Filter } from "../src/index.js";
 import { type Responder, sendJson, sendProblem, startMockNode } from "./support/mock-node.js";
 
@@ -142,4 +143,16 @@ test("does not retry before an overloaded cluster's delay, or at all without ret
   await assert.rejects(client.createCall(originate, { retryOverloaded: false }), { outcome: "refused" });
 
   assert.equal(requests.length, 2);
+});
+
+test("a WebSocket message's envelope does not count toward the limit of its command", async (context) => {
+  const { client, server } = await startMockNode(context, () => undefined, { commandTransport: "websocket" });
+  new WebSocketServer({ server }).on("connection", (socket) =>
+    socket.on("message", () => socket.send('{"id": 1, "status": 200, "body": {"sequence": 2}}')),
+  );
+  const command = { ...HANGUP, request_id: "r1", user_data: "" };
+  command.user_data = "x".repeat(64 * 1024 - JSON.stringify(command).length);
+
+  assert.deepEqual(await client.sendCommand("c1", command), { sequence: 2 });
+  await assert.rejects(client.sendCommand("c1", { ...command, request_id: "r10" }), { code: "request_too_large" });
 });

@@ -49,15 +49,17 @@ export class Requests {
     return this.#sendRequest(endpoints, options, this.#createHttpSender<T>(method, path, body));
   }
 
-  /** Sends `message`, or posts `body` to `path` for a URL that does not support WebSocket. */
+  /** Sends `body` as the property `kind` of a message about `callId`, or posts it to `path` for a URL that does not support WebSocket. */
   async sendWebSocketMessage<T>(
     endpoints: Endpoints,
-    message: object,
+    { callId, kind }: { callId: string | undefined; kind: string },
     path: string,
     body: object,
     options?: SendOptions & RoutingOptions,
   ): Promise<T> {
-    const messageJson = serializeBody(message);
+    // A node applies the size limit to the body and to its envelope separately.
+    const envelopeJson = serializeBody({ call_id: callId, [kind]: null });
+    const messageJson = `${envelopeJson.slice(0, -"null}".length)}${serializeBody(body)}}`;
     let sendHttpAttempt: AttemptSender<T> | undefined;
     return this.#sendRequest(endpoints, options, (url, signal) =>
       this.#sockets.get(url)?.upgradeUnsupported
