@@ -71,6 +71,31 @@ test("ignores a digit that was pressed in another queue", async () => {
   await client.sendCommand(call_id, { type: "hangup" });
 });
 
+test("plays the menu once to an answered caller who enters the queue, or whose gather does not count", async () => {
+  for (const type of ["enqueue", "blind_transfer", "gather"] as const) {
+    const { callId, legId: leg_id } = await callAssistant({ queue: "ivr" });
+    await client.sendCommand(callId, { type: "answer", leg_id });
+    if (type === "gather") await client.sendCommand(callId, { type, leg_id, max_digits: 4 });
+    const result = await client.sendCommand(
+      callId,
+      type === "blind_transfer" ? { type, leg_id, queue: "assistant" } : { type: "enqueue", queue: "assistant" },
+    );
+    const call_id = result.successors?.[0] ?? callId;
+    if (type === "gather") await client.sendCommand(callId, { type: "stop_gather", leg_id });
+
+    await waitUntil(`the menu plays after ${type}`, async () => (await client.getCall(call_id)).playbacks?.length);
+    const { offset } = await waitUntil("the menu's start is published", async () =>
+      (await client.getJournal(call_id)).find((event) => event.type === "playback.started"),
+    );
+    await waitUntil(
+      "the assistant has caught up",
+      async () => (await client.getSubscription("assistant")).acked_offset >= offset,
+    );
+    assert.equal((await client.getCall(call_id)).playbacks?.length, 1, type);
+    await client.sendCommand(call_id, { type: "hangup" });
+  }
+});
+
 test("transfers by a digit that is pressed during the menu", async () => {
   const caller = await callAssistant();
   await caller.waitForMenu();
@@ -131,9 +156,11 @@ test("ignores the digits and gathers of a caller's previous queue", async (conte
   context.after(() => instance.kill().finally(() => (assistant = startExample("assistant"))));
 
   await waitUntil("a reconciliation has finished", () => snapshotCount >= 2);
-  assert.equal((await client.getJournal(caller.callId)).at(-1)!.type, "call.enqueued");
+  await caller.waitForMenu();
+  const types = (await client.getJournal(caller.callId)).map(({ type }) => type);
+  assert.deepEqual(types.slice(-2), ["call.enqueued", "playback.started"]);
 
-  await client.sendCommand(caller.callId, gather);
+  await caller.hearMenu();
   await caller.sendSignal({ type: "dtmf", digit: "9" });
   await caller.waitForMenu();
 });

@@ -1,5 +1,5 @@
 import { setTimeout } from "node:timers/promises";
-import { type Call, type CallEvent, CallswitchError, type Command } from "@callswitch/sdk";
+import { type Call, type CallEvent, CallswitchError, type Command, type Leg } from "@callswitch/sdk";
 import { createClient, getPartitionCount } from "../support/client.js";
 import { handleRequestError } from "../support/errors.js";
 import { findOnlyParty } from "../support/parties.js";
@@ -42,7 +42,15 @@ async function handleEvent(event: CallEvent): Promise<void> {
 }
 
 function findSubjectLegId(event: CallEvent): string | undefined {
-  return event.type === "call.enqueued" ? findOnlyParty(event.data.call?.legs ?? [])?.leg_id : event.leg_id;
+  return findEnteringParty(event)?.leg_id ?? event.leg_id;
+}
+
+/** Returns the only party of a call that `event` moves into its queue. */
+function findEnteringParty(event: CallEvent): Leg | undefined {
+  if (event.type === "call.enqueued") return findOnlyParty(event.data.call?.legs ?? []);
+  return event.type === "call.created" && event.data.reason === "blind_transfer"
+    ? findOnlyParty(event.data.legs)
+    : undefined;
 }
 
 /** Sends the command of `event` to `callId`, which is the event's call or a successor of it. */
@@ -104,10 +112,12 @@ function selectCommand(event: CallEvent, leg_id: string, earlierEvents: CallEven
   const createTransfer = (queue: string): Command => ({ type: "blind_transfer", leg_id, queue });
   switch (event.type) {
     case "call.created":
-      return event.data.reason === "incoming" ? { type: "answer", leg_id } : undefined;
     case "call.enqueued": {
-      const leg = findOnlyParty(event.data.call?.legs ?? []);
-      return leg?.direction === "inbound" && !leg.answered_at ? { type: "answer", leg_id } : undefined;
+      if (event.type === "call.created" && event.data.reason === "incoming") return { type: "answer", leg_id };
+      const leg = findEnteringParty(event);
+      // The end of a running gather plays the menu.
+      if (leg?.answered_at) return leg.gather ? undefined : playMenu;
+      return leg?.direction === "inbound" ? { type: "answer", leg_id } : undefined;
     }
     case "leg.answered":
       return playMenu;
@@ -128,8 +138,8 @@ function selectCommand(event: CallEvent, leg_id: string, earlierEvents: CallEven
       const attemptCount = earlierEvents.filter(
         (other) => other.type === "gather.started" && other.leg_id === leg_id,
       ).length;
-      // This gather started in another queue, or during a conversation.
-      if (attemptCount === 0) return undefined;
+      // This gather started in another queue, or during a conversation, so its digits do not count.
+      if (attemptCount === 0) return playMenu;
       const rule = RULES.find(({ digit }) => digit === event.data.digits);
       if (rule) return createTransfer(rule.queue);
       return attemptCount < MAX_ATTEMPT_COUNT ? playMenu : createTransfer(FALLBACK_QUEUE);
