@@ -495,6 +495,11 @@ class SegmentLogTest {
         Replay.Position position = null;
         do {
             Replay replay = log.getPlanner().planReplay(position, log.getLastOffset());
+            if (replay.getEnd().offset() != log.getLastOffset()) {
+                assertThat(replay.parts)
+                        .as("segments of a partial replay")
+                        .hasSize(2 * ReplayPlanner.MAX_DISTANCE_SEGMENTS);
+            }
             Optional<Projection.Damage> damage = projection.runReplay(replay, Integer.MAX_VALUE);
             if (damage.isPresent()) {
                 log.getPlanner().handleDamage(replay, damage.get());
