@@ -61,6 +61,10 @@ function handleEvent(event) {
     case "call.joined":
       storeCall(event.call_id, event.data);
       break;
+    case "call.resynchronized":
+      for (const [id, { callId }] of cards) if (callId === event.call_id) cards.delete(id);
+      if (event.data.live) storeCall(event.call_id, /** @type {CallContext} */ (/** @type {unknown} */ (event.data)));
+      break;
     case "leg.created":
       for (const other of findCards(event.call_id)) other.caller = event.data.caller;
       if (event.data.agent_id === agentId) cards.set(legId, { ...event.data, callId: event.call_id, state: "created" });

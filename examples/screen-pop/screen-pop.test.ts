@@ -1,6 +1,6 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { launchChromium } from "@callswitch/testing";
+import { launchChromium, waitUntil } from "@callswitch/testing";
 import { startFixture } from "../support/test-fixture.js";
 import { startProxy } from "../support/test-proxy.js";
 
@@ -111,4 +111,43 @@ test("shows a large number without quotes, both live and after a reload", async 
   await page.reload();
   await page.locator("article").waitFor();
   assert.deepEqual(await page.locator("li").allTextContents(), expected);
+});
+
+test("replaces or removes the cards of a resynchronized call", async (context) => {
+  const browser = await launchChromium();
+  context.after(() => browser.close());
+  const page = await browser.newPage();
+  for (const from of ["101", "102", "103", "104"]) {
+    await client.createCall({ type: "originate", trunk: "manual", from, to: "2053", agent_id: "a23" });
+  }
+  const calls = await waitUntil("the snapshot has four calls", async () => {
+    const snapshot = await client.getSnapshot({ agent_ids: ["a23"] });
+    return snapshot.calls.length === 4 ? snapshot.calls : undefined;
+  });
+  const changes = [
+    { live: false },
+    { ...calls[1], live: true, legs: [] },
+    { ...calls[2], live: true, attributes: { recovered: true } },
+  ];
+  await page.routeWebSocket(/\/v1\/events/, (socket) => {
+    let offset = Number(new URL(socket.url()).searchParams.get("after_offset"));
+    socket.send(JSON.stringify({ type: "ready", consumer_epoch: 0, after_offset: offset }));
+    changes.forEach((data, index) => {
+      socket.send(
+        JSON.stringify({
+          type: "call.resynchronized",
+          offset: ++offset,
+          call_id: calls[index]!.call_id,
+          sequence: 0,
+          data,
+        }),
+      );
+    });
+  });
+
+  await page.goto(await startExample("screen-pop", ["a23", "0"]).waitForOutput(/http:\S+\d\//));
+
+  await page.getByText("Connected as a23").waitFor();
+  await page.getByText("recovered: true").waitFor();
+  assert.deepEqual((await page.locator("h2").allTextContents()).sort(), [calls[2]!.caller, calls[3]!.caller].sort());
 });
