@@ -5,12 +5,14 @@ import { after, test, type TestContext } from "node:test";
 import { launchChromium, listenOnFreePort, startCluster, waitUntil } from "@callswitch/testing";
 import { CallswitchClient } from "../src/index.js";
 import { Latch } from "./support/latch.js";
+import { sendProblem, startMockNode, startStream } from "./support/mock-node.js";
 import { listOffsets } from "./support/offsets.js";
 
 const PAGE = `<!doctype html><script type="module">
   import { consumeWithTickets } from "/sdk.js";
   const consumer = consumeWithTickets((event) => handleSequence(event.sequence), { ...await getOptions(), getTicketPath });
   document.title = await consumer.waitUntilReady().then(() => "ready", (error) => error.code);
+  consumer.done.catch((error) => (document.title = error.code));
 </script>`;
 
 const pageServer = createServer((request, response) => {
@@ -92,4 +94,60 @@ test("a blocked handler closes its WebSocket, and then gets every event once", a
 
   await waitUntil("every event is handled", () => tab.sequences.includes(eventCount));
   assert.deepEqual(tab.sequences, listOffsets(0, eventCount));
+});
+
+async function openTicketPage(context: TestContext, urls: readonly string[], getTicketPath: () => unknown) {
+  const page = await browserContext.newPage();
+  context.after(() => page.close());
+  await page.exposeFunction("getOptions", () => ({ urls }));
+  await page.exposeFunction("getTicketPath", getTicketPath);
+  await page.exposeFunction("handleSequence", () => undefined);
+  await page.goto(pageUrl);
+  return page;
+}
+
+test("a reconnecting WebSocket does not take a recreated subscription", async (context) => {
+  const path = "/v1/subscriptions/recreated";
+  const createSubscription = () => client.createSubscription("recreated", { filter: { agent_ids: ["recreated"] } });
+  const readEpoch = async () => (await client.sendRequest<{ consumer_epoch: number }>("GET", path)).consumer_epoch;
+  await createSubscription();
+  const recreation = new Latch();
+  let isReady = false;
+  const reconnection = new Latch();
+  const page = await openTicketPage(context, cluster.gatewayUrls, async (): Promise<string> => {
+    if (isReady) {
+      reconnection.release();
+      await recreation.released;
+    }
+    const request = { path: `${path}/events`, ttl_seconds: isReady ? 60 : 3 };
+    return (await client.sendRequest<{ path: string }>("POST", "/v1/tickets", request)).path;
+  });
+  assert.equal(await waitUntil("the consumer is ready", () => page.title()), "ready");
+  isReady = true;
+  await reconnection.released;
+
+  await client.sendRequest("DELETE", path);
+  await createSubscription();
+  recreation.release();
+
+  await waitUntil("it fails or reconnects", async () => (await page.title()) !== "ready" || (await readEpoch()) > 0);
+  assert.equal(await readEpoch(), 0);
+  assert.equal(await page.title(), "consumer_superseded");
+});
+
+test("a subscription's consumer reconnects to a gateway of 0.2.0, which knows no resumed epoch", async (context) => {
+  let streamCount = 0;
+  const { server, url } = await startMockNode(context, (response, request) => {
+    response.setHeader("access-control-allow-origin", "*");
+    if (request.headers["access-control-request-headers"]) return response.writeHead(204).end();
+    if (request.url.searchParams.has("resume_epoch")) return sendProblem(response, 401, "unauthorized", "rejected");
+    streamCount++;
+    startStream(response, request);
+    return response.end();
+  });
+  server.on("upgrade", (_request, socket) => socket.destroy());
+
+  await openTicketPage(context, [url], () => "/v1/subscriptions/billing/events?ticket=t");
+
+  await waitUntil("the consumer reconnects", () => streamCount > 1);
 });

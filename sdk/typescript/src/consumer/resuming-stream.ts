@@ -2,7 +2,7 @@ import { CallswitchError, convertFailure } from "../errors.js";
 import type { CallEvent, ControlMessage } from "../generated/schemas.js";
 import { parseJson } from "../json.js";
 import { type Endpoints, SHORT_ATTEMPT_COUNT, SHORT_ATTEMPT_TIMEOUT_MS } from "../transport/endpoints.js";
-import { fetchResponse } from "../transport/http.js";
+import { fetchResponse, IS_NODE } from "../transport/http.js";
 import { appendQuery } from "../transport/paths.js";
 import { openEventStream, openWebSocketStream, type StreamReader } from "../transport/stream-readers.js";
 import { AttemptController, getBackoffMs, waitForDelay } from "../transport/timers.js";
@@ -83,6 +83,8 @@ export class ResumingStream {
   #resumesAtCursor = false;
   /** Whether a gateway has refused a request with `movable` since the last `ready` message. */
   #omitsMovable = false;
+  /** Whether a gateway has refused a request with `resume_epoch` since the last `ready` message. */
+  #omitsResumeParameter = false;
   #requestTimeMs = 0;
   /** The connection that holds the partition while the gateway validates a loaded offset for the next one. */
   #retainedAttempt: AttemptController | undefined;
@@ -131,8 +133,13 @@ export class ResumingStream {
       this.sink.onConnectionEnded();
       if (stopSignal.aborted) return;
       if (!failure) continue;
-      // Release 0.1.0 does not know `movable`, and its tickets do not allow it.
-      if (this.#sendsMovable && (failure.status === 400 || failure.status === 401)) {
+      // Release 0.2.0 does not know `resume_epoch`, nor 0.1.0 `movable`, and their tickets do not allow them.
+      const mayHaveUnknownParameter = failure.status === 400 || failure.status === 401;
+      if (this.#sendsResumeParameter && mayHaveUnknownParameter) {
+        this.#omitsResumeParameter = true;
+        continue;
+      }
+      if (this.#sendsMovable && mayHaveUnknownParameter) {
         this.#omitsMovable = true;
         continue;
       }
@@ -182,6 +189,11 @@ export class ResumingStream {
     return !this.source.gateways.hasSingleUrl && !this.#omitsMovable;
   }
 
+  /** A browser's WebSocket cannot send the header, and the CORS policy of 0.2.0 does not allow it. */
+  get #sendsResumeParameter(): boolean {
+    return !IS_NODE && this.#consumerEpoch > 0 && !this.#omitsResumeParameter;
+  }
+
   #isShortAttempt(): boolean {
     return this.#usesShortTimeouts && this.#failureCount > 0 && this.#failureCount <= SHORT_ATTEMPT_COUNT;
   }
@@ -216,6 +228,8 @@ export class ResumingStream {
   async #openConnection(url: string, signal: AbortSignal): Promise<StreamReader> {
     const { partition, isShared, instance } = this.assignment;
     this.#requestTimeMs = performance.now();
+    // The path of a ticket can make every connection a standby, which resumes no epoch.
+    const isStandby = /[?&]standby=true(&|$)/.test(url);
     // Resuming after the received events lets the gateway translate or refuse their offsets after a recovery.
     const createAttemptUrl = () =>
       appendQuery(url, {
@@ -224,15 +238,15 @@ export class ResumingStream {
         movable: this.#sendsMovable ? "true" : undefined,
         instance_id: instance.id,
         attempt: ++instance.attemptCount,
+        resume_epoch: this.#sendsResumeParameter && !isStandby ? this.#consumerEpoch : undefined,
         partition,
         ...(isShared && { balance: "true", standby: String(this.#consumerEpoch === 0) }),
       });
     // After a failed upgrade, the same request by HTTP gets the gateway's error.
     const reader = this.source.usesWebSocket ? await openWebSocketStream(createAttemptUrl(), signal) : undefined;
     const headers = { ...this.source.headers };
-    // The path of a ticket can make every connection a standby, which resumes no epoch.
-    const isStandby = /[?&]standby=true(&|$)/.test(url);
-    if (this.#consumerEpoch > 0 && !isStandby) headers["callswitch-resume-epoch"] = String(this.#consumerEpoch);
+    if (IS_NODE && this.#consumerEpoch > 0 && !isStandby)
+      headers["callswitch-resume-epoch"] = String(this.#consumerEpoch);
     return reader ?? openEventStream(createAttemptUrl(), headers, signal);
   }
 
@@ -253,6 +267,7 @@ export class ResumingStream {
         this.#failureCount = 0;
         this.assignment.instance.hasConnected = true;
         this.#omitsMovable = false;
+        this.#omitsResumeParameter = false;
         this.#closeRetainedConnection();
         this.connection = { url, consumerEpoch: message.consumer_epoch, afterOffset: message.after_offset };
         if (this.sink.loadOffset && this.receivedOffset === undefined) return;

@@ -275,6 +275,10 @@ paths:
             The `consumer_epoch` of this instance's last `ready` message. The request gets 409 `consumer_superseded` if another consumer,
             a seek or a deletion has taken the partition since. It requires `instance_id`, and excludes `standby`.
           schema: {type: integer, minimum: 1}
+        - name: resume_epoch
+          in: query
+          description: The same as `Callswitch-Resume-Epoch`, for browsers. The header overrides it.
+          schema: {type: integer, minimum: 1}
         - name: partition
           in: query
           description: The partition's index, from 0. Required if the subscription has several.

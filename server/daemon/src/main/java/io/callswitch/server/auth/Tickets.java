@@ -37,7 +37,8 @@ public final class Tickets {
             "heartbeat_ms",
             "movable",
             "instance_id",
-            "attempt");
+            "attempt",
+            "resume_epoch");
 
     private static final Pattern SYNTAX = Pattern.compile("v1\\.(\\d{1,12})\\.(.+)\\.([\\w~-]+)");
 

@@ -34,7 +34,7 @@ public final class GatewayRoutes {
     private static final List<String> EPHEMERAL_PARAMETERS =
             Stream.concat(STREAM_PARAMETERS.stream(), Stream.of("start")).toList();
     private static final List<String> SUBSCRIPTION_PARAMETERS = Stream.concat(
-                    STREAM_PARAMETERS.stream(), Stream.of("partition", "standby", "balance"))
+                    STREAM_PARAMETERS.stream(), Stream.of("partition", "standby", "balance", "resume_epoch"))
             .toList();
     /** A header, because a gateway of release 0.2.0 refuses an unknown query parameter during a rolling upgrade. */
     private static final String RESUME_HEADER = "Callswitch-Resume-Epoch";
@@ -94,21 +94,25 @@ public final class GatewayRoutes {
         int partition = (int) Inputs.parseQueryInteger(exchange, "partition", 0, Partitioning.MAX_COUNT - 1)
                 .orElse(SubscriptionKey.NO_PARTITION);
         boolean standby = parseChoice(exchange, "standby", "false", "true");
-        String resumeHeader = exchange.getHeader(RESUME_HEADER);
-        if (resumeHeader != null && (instanceId.isEmpty() || standby)) {
+        long resumedEpoch = parseResumedEpoch(exchange);
+        if (resumedEpoch > 0 && (instanceId.isEmpty() || standby)) {
             throw Inputs.createInvalidRequest(
-                    RESUME_HEADER + " requires an \"instance_id\", and excludes \"standby\".");
+                    "\"resume_epoch\" or " + RESUME_HEADER + " requires an \"instance_id\", and excludes \"standby\".");
         }
-        var consumer = new ConsumerIdentity(
-                instanceId,
-                attempt,
-                exchange.getClientAddress(),
-                standby,
-                balanced,
-                resumeHeader == null ? 0 : Inputs.parseInteger(RESUME_HEADER, resumeHeader, 1, Long.MAX_VALUE));
+        var consumer =
+                new ConsumerIdentity(instanceId, attempt, exchange.getClientAddress(), standby, balanced, resumedEpoch);
         openStream(
                 exchange,
                 new StreamRequest.Durable(SubscriptionRoutes.parseKey(exchange).withPartition(partition), consumer));
+    }
+
+    /** Returns 0 if the request resumes no epoch. A browser's WebSocket can send only the query parameter. */
+    private static long parseResumedEpoch(Exchange exchange) {
+        String header = exchange.getHeader(RESUME_HEADER);
+        return header == null
+                ? Inputs.parseQueryInteger(exchange, "resume_epoch", 1, Long.MAX_VALUE)
+                        .orElse(0)
+                : Inputs.parseInteger(RESUME_HEADER, header, 1, Long.MAX_VALUE);
     }
 
     private void openStream(Exchange exchange, StreamRequest.Source source) {
