@@ -4,7 +4,7 @@ import { readFileSync } from "node:fs";
 import { type AddressInfo, connect, createServer } from "node:net";
 import { test, type TestContext } from "node:test";
 import type { NewToken, Subscription } from "@callswitch/sdk";
-import { waitUntil } from "@callswitch/testing";
+import { testExpectedFailure, waitUntil } from "@callswitch/testing";
 import pg from "pg";
 import { startFixture } from "../support/test-fixture.js";
 import { startProxy } from "../support/test-proxy.js";
@@ -26,6 +26,14 @@ async function createEndedLeg(): Promise<RegExp> {
   return new RegExp(`Billed ${leg_id}:`);
 }
 
+async function waitForAcknowledgment(application: string): Promise<void> {
+  const { offset } = await client.getSnapshot();
+  await waitUntil("the bill is acknowledged", async () => {
+    const path = `/v1/subscriptions/billing?application=${application}`;
+    return (await client.sendRequest<{ acked_offset: number }>("GET", path)).acked_offset >= offset;
+  });
+}
+
 test("with --after-restore, billing does not skip the bills that its database has lost", async (context) => {
   const { database, environment } = await startDatabase(context, "rollback");
   const billing = startExample("billing", ["--after-restore"], environment);
@@ -33,11 +41,7 @@ test("with --after-restore, billing does not skip the bills that its database ha
   await database.query("CREATE TABLE progress_copy AS TABLE progress");
   const lostBill = await createEndedLeg();
   await billing.waitForOutput(lostBill);
-  const { offset } = await client.getSnapshot();
-  await waitUntil("the bill is acknowledged", async () => {
-    const path = "/v1/subscriptions/billing?application=rollback";
-    return (await client.sendRequest<{ acked_offset: number }>("GET", path)).acked_offset >= offset;
-  });
+  await waitForAcknowledgment("rollback");
   await billing.kill();
 
   await database.query("TRUNCATE bills, totals, progress; INSERT INTO progress TABLE progress_copy");
@@ -80,6 +84,37 @@ test("billing exits if its database loses bills while it runs", async (context) 
 
   await assert.rejects(billing.waitForOutput(await createEndedLeg()), /has lost bills/);
 });
+
+testExpectedFailure(
+  "a seek bills the lost legs again, although billing has restarted on its emptied database",
+  { bug: "leads-34", message: "bills after the seek" },
+  async (context) => {
+    const { database, environment } = await startDatabase(context, "emptied");
+    const countBills = async () => (await database.query("TABLE bills")).rows.length;
+    async function billNewLeg(...commandArguments: string[]): Promise<void> {
+      const billing = startExample("billing", commandArguments, environment);
+      await billing.waitForOutput(await createEndedLeg());
+      await waitForAcknowledgment("emptied");
+      await billing.kill();
+    }
+    const seekToEarliest = () =>
+      client.sendRequest("POST", "/v1/subscriptions/billing/seek?application=emptied", { start: "earliest" });
+    await billNewLeg();
+    const lostCount = await countBills();
+    await database.query("TRUNCATE bills, totals, progress");
+    await billNewLeg();
+
+    await seekToEarliest();
+    await billNewLeg();
+    const countAfterSeek = await countBills();
+
+    await seekToEarliest();
+    await database.query("DELETE FROM progress");
+    await billNewLeg("--after-restore");
+    assert.equal(await countBills(), lostCount + 3, "bills after the deletion of the progress");
+    assert.equal(countAfterSeek, lostCount + 2, "bills after the seek");
+  },
+);
 
 test("with --after-restore, billing refuses a lost offset if its subscription has expired since", async (context) => {
   const { database, environment } = await startDatabase(context, "expiry");

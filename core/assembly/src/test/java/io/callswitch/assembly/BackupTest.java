@@ -12,6 +12,7 @@ import io.callswitch.backup.RestoredCluster;
 import io.callswitch.controller.Controller;
 import io.callswitch.controller.TokenRegistry;
 import io.callswitch.delivery.StreamRequest;
+import io.callswitch.feed.ConsumerIdentity;
 import io.callswitch.feed.ExpiredTime;
 import io.callswitch.feed.Feed;
 import io.callswitch.feed.FeedReplica;
@@ -368,6 +369,35 @@ class BackupTest {
         List<Event> events = TestStream.openStream(cluster, source, floorOffset).events;
         assertThat(events).startsWith(expectedEvents.toArray(Event[]::new));
         assertThat(events).filteredOn(Event::hasBill).hasSize(3);
+    }
+
+    @Test
+    void resumesAConsumerWhoseFirstConnectionIsInTheBackup() {
+        assertThat(resumeAfterRestore(/* backsUpConnection= */ true).errors).isEmpty();
+    }
+
+    @Test
+    @ExpectedFailure(bug = "leads-33", message = "CONSUMER_SUPERSEDED")
+    void resumesAConsumerWhoseFirstConnectionFollowedTheBackup() {
+        assertThat(resumeAfterRestore(/* backsUpConnection= */ false).errors).isEmpty();
+    }
+
+    private TestStream resumeAfterRestore(boolean backsUpConnection) {
+        cluster.<Subscription>waitForValue(callback -> getFeed()
+                .getSubscriptions()
+                .put(BILLING, Filter.getDefaultInstance(), Partitioning.NONE, true, 1, callback));
+        var offset = OptionalLong.of(runBackup().endOffset());
+        long epoch =
+                TestStream.openStream(cluster, new StreamRequest.Durable(BILLING, "first", 1), offset).consumerEpoch;
+        assertThat(epoch).isPositive();
+        if (backsUpConnection) {
+            runBackup();
+        }
+        restoreCluster();
+        var consumer = new ConsumerIdentity("first", 2, "", /* standby= */ false, /* balanced= */ false, epoch);
+        TestStream stream = TestStream.openStream(cluster, new StreamRequest.Durable(BILLING, consumer), offset);
+        cluster.simulation.runUntil(() -> stream.consumerEpoch > epoch || !stream.errors.isEmpty(), SECOND);
+        return stream;
     }
 
     @Test

@@ -452,6 +452,41 @@ class RecoveryTest {
     }
 
     @Test
+    @ExpectedFailure(bug = "leads-35", message = "events of the previous queue")
+    void resynchronizesACallThatLeftTheFilterInLostEvents() {
+        String callId = traffic.createCall().getCallId();
+        simulation.runFor(SECOND);
+        getValue(cluster.sendCommand(
+                callId,
+                traffic.createCommand(Command.Type.ENQUEUE).setQueue("sales").build()));
+        simulation.runFor(SECOND);
+        isolateNodes("gateway-3");
+        getValue(cluster.sendCommand(
+                callId,
+                traffic.createCommand(Command.Type.ENQUEUE).setQueue("support").build()));
+        simulation.runFor(SECOND);
+        cluster.switchIds.forEach(
+                nodeId -> cluster.getNode(nodeId).getReplication().getLogs().forEach(ReplicatedLog::requestSnapshot));
+        simulation.runFor(10 * SECOND);
+
+        loseDisksAndRecover(List.of("gateway-1", "gateway-2", "gateway-4"));
+
+        assertThat(readEventTypes("support")).contains(EventType.CALL_RESYNCHRONIZED);
+        List<EventType> salesTypes = readEventTypes("sales");
+        assertThat(salesTypes).contains(EventType.CALL_ENQUEUED);
+        assertThat(salesTypes).as("events of the previous queue").contains(EventType.CALL_RESYNCHRONIZED);
+    }
+
+    private List<EventType> readEventTypes(String queue) {
+        var source =
+                new StreamRequest.Ephemeral(Filter.newBuilder().addQueues(queue).build());
+        var floorOffset = OptionalLong.of(cluster.getFeed("gateway-1").getFloorOffset());
+        return TestStream.openStream(cluster, source, floorOffset).events.stream()
+                .map(Event::getType)
+                .toList();
+    }
+
+    @Test
     void delaysNoCommandWhileARecoveredFeedTakesTheBacklog() {
         List<String> callIds = Stream.generate(() -> traffic.createCall().getCallId())
                 .limit(12)
