@@ -8,6 +8,6 @@
   repeats by their offsets would handle events twice after a power failure, which is the worse bug, so the change was undone.
 - **Open:** Only the new events may get new offsets. That needs holes in the feed, for every reader and cursor. A rolled-back cluster
   has the same bytes as one that lost power at the snapshot, so the holes would follow every full restart. Backups and selective acknowledgments take
-  offsets to be consecutive. [Closing a gap](recovery-7-copies-of-running-nodes.md) does not apply, because it also renumbers the retained events.
+  offsets to be consecutive.
   Neither holes nor new call numbers at each restart were attempted; the latter alone would not stop consumers from skipping events.
 - **Test:** The expected failure `BackupTest.refusesAnOffsetFromBeforeARollbackOfAllDisks`

@@ -7,19 +7,18 @@
 **Cause:** No copy has the events between the end of its segments and its log's snapshot. Retained offsets are one range, so the floor rises
 past the gap.
 
-**Fix:** Each closed replica reports where its segments end. If all end before the seed's snapshot, `SegmentGaps` rewrites that snapshot before the
-generation starts, so that the log's events get the stored offsets that follow the segments. No segment is rewritten, and no reader sees a hole in the offsets.
-Offsets after the gap are translated. Earlier ones get 410, since continuing would skip the lost events silently. A call with events in the gap
-leaves the live calls at its next event. One with no later event is withdrawn, because its hangup may be in the gap.
+**Attempt (reverted):** Each closed replica reported where its segments end. If all ended before the seed's snapshot, the seed rewrote that
+snapshot, so that the log's events directly followed the segments. Offsets and cursors before the gap got 410, and `start=earliest` had all 20 bills.
+But the other readers recognize a loss by the floor, and gave wrong answers with no error:
 
-Renumbering the earlier events was rejected, since calls would stay down while every segment is rewritten. Placeholder events would reach every reader.
+- A replay from a time skipped the lost events ([floors-1](floors-1-replay-from-a-time-skipped-lost-events.md)).
+- The history and the journal reported calls with lost events as `truncated: false` ([floors-2](floors-2-lost-events-not-reported-as-truncated.md)).
+- Snapshots showed an outdated state of a call that had changed in the gap, and the history gave `data_loss` for a call that had hung up in it.
 
-**Cost:** The first plan reads one segment on each copy.
+A silent skip is worse than this expiry. Renumbering the earlier events was rejected, since calls would stay down while every segment is
+rewritten. Placeholder events would reach every reader.
 
-**Open:** The earlier events still expire if a gateway or sequencer is down or has its replica open, if
-the cluster has format 2, or if the copied log holds the entries of another recovery. A node that has not reported may hold the gap's events,
-which closing the gap would discard. The expected failure is `RestoreTest.keepsTheEventsOfOldSegmentsIfOneCopyStartsAfterTheRecovery`.
+**Open:** Rewinding the feed to the segments' end needs its state at that offset, which the snapshot has replaced. Keeping the earlier
+events needs every reader to know the gap's offset and time range. The loss is reported by 410, and the segments stay in `events/quarantine/`.
 
-**Test:** `RestoreTest.keepsTheEventsOfCopiesWhoseSegmentsAreOlderThanTheirLogs` and `expiresOnlyTheCursorsBeforeAGapInTheSegmentsOfAllCopies`.
-
-In the reproduction, `start=earliest` now has all 20 bills. It still reports a failure, because it expects the subscription to pass the 1,022 lost events with no 410.
+**Expected failure:** `RestoreTest.keepsTheEventsOfCopiesWhoseSegmentsAreOlderThanTheirLogs`.

@@ -4,15 +4,19 @@ import static io.callswitch.assembly.TestCluster.SECOND;
 import static io.callswitch.assembly.TestCluster.getErrorCode;
 import static io.callswitch.assembly.TestCluster.getValue;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertAll;
 
 import io.callswitch.controller.proto.ControllerMessage;
 import io.callswitch.controller.recovery.ClusterRecovery;
 import io.callswitch.controller.recovery.RecoveryPlan;
+import io.callswitch.delivery.Lease;
 import io.callswitch.delivery.StreamRequest;
-import io.callswitch.feed.Partitioning;
-import io.callswitch.feed.Subscription;
-import io.callswitch.feed.SubscriptionKey;
+import io.callswitch.feed.JournalPage;
 import io.callswitch.feed.proto.Filter;
+import io.callswitch.history.CallHistory;
+import io.callswitch.history.CallPage;
+import io.callswitch.history.CallQuery;
+import io.callswitch.history.CallSummary;
 import io.callswitch.protocol.ErrorCode;
 import io.callswitch.protocol.Result;
 import io.callswitch.protocol.Trunks;
@@ -31,6 +35,7 @@ import io.callswitch.testkit.SimulatedDisk;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -329,70 +334,97 @@ class RestoreTest {
     }
 
     @Test
+    @ExpectedFailure(bug = "recovery-7", message = "events of the copies")
     void keepsTheEventsOfCopiesWhoseSegmentsAreOlderThanTheirLogs() {
-        assertRecoveryKeepsEventsOfOldSegments(List.of());
+        createAndEndCalls(20);
+        List<String> oldestCallIds = cluster.readFeed("gateway-1").stream()
+                .limit(5)
+                .map(Event::getCallId)
+                .toList();
+        createAndEndCalls(200);
+        compactGatewayLogs();
+
+        recoverFromCopiesWithOldestSegment();
+
+        assertThat(cluster.readFeed("gateway-1"))
+                .as("events of the copies")
+                .extracting(Event::getCallId)
+                .containsAll(oldestCallIds);
     }
 
     @Test
-    @ExpectedFailure(bug = "recovery-7", message = "events of the copies")
-    void keepsTheEventsOfOldSegmentsIfOneCopyStartsAfterTheRecovery() {
-        assertRecoveryKeepsEventsOfOldSegments(List.of("gateway-4"));
+    void reportsEventsLostBetweenSegmentsAndLogsInTimeSearchHistoryAndJournal() {
+        String endedInGapCallId = traffic.createCall().getCallId();
+        String changedInGapCallId = traffic.createCall().getCallId();
+        createAndEndCalls(120);
+        getValue(hangUpCall(endedInGapCallId));
+        getValue(cluster.sendCommand(
+                changedInGapCallId,
+                traffic.createCommand(Command.Type.START_RECORDING).build()));
+        createAndEndCalls(1);
+        long lastLostMicros = cluster.readFeed("gateway-1").getLast().getTimeMicros();
+        compactGatewayLogs();
+        getValue(hangUpCall(changedInGapCallId));
+        createAndEndCalls(1);
+
+        recoverFromCopiesWithOldestSegment();
+
+        CallHistory history =
+                Objects.requireNonNull(cluster.getNode("gateway-1").getHistory());
+        List<Result<Long>> timeResults = Stream.of(0L, lastLostMicros - 1)
+                .map(timeMicros -> cluster.<Result<Long>>waitForCallback(
+                        callback -> history.findOffsetAtTime("test", timeMicros, callback)))
+                .toList();
+        var query = new CallQuery(Map.of(), CallQuery.NO_FROM_TIME, CallQuery.NO_TO_TIME, CallQuery.FIRST_PAGE, 1000);
+        Lease<CallPage> page = cluster.waitForValue(callback -> history.findCalls("test", query, callback));
+        Result<JournalPage> journal = cluster.waitForCallback(
+                callback -> cluster.getFeed("gateway-1").readJournal(endedInGapCallId, 0, 100, callback));
+        assertAll(
+                () -> assertThat(timeResults)
+                        .as("offsets of a time before the lost events, and of one among them")
+                        .allSatisfy(result -> assertThat(getErrorCode(result)).isEqualTo(ErrorCode.CURSOR_EXPIRED)),
+                () -> assertThat(page.value().calls())
+                        .filteredOn(call -> call.getCallId().equals(changedInGapCallId))
+                        .extracting(CallSummary::isTruncated)
+                        .as("truncated in the history")
+                        .containsExactly(true),
+                () -> assertThat(journal.map(JournalPage::truncated))
+                        .as("truncated in the journal of a call whose hangup is lost")
+                        .isNotEqualTo(Result.of(false)));
     }
 
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void expiresOnlyTheCursorsBeforeAGapInTheSegmentsOfAllCopies(boolean switchesCopied) {
-        String changedCallId = traffic.createCall().getCallId();
-        String endedCallId = traffic.createCall().getCallId();
-        Subscription early = createSubscription("early");
-        createAndEndCalls(20);
-        List<Event> oldestEvents = cluster.readFeed("gateway-1").subList(0, 20);
-        createAndEndCalls(100);
-        getValue(cluster.sendCommand(
-                changedCallId,
-                traffic.createCommand(Command.Type.START_RECORDING).build()));
-        getValue(hangUpCall(endedCallId));
+    @Test
+    @ExpectedFailure(bug = "floors-3", message = "hangups of the successor")
+    void followsOrRefusesACallFilterWhoseJoinWasLostBetweenSegmentsAndLogs() {
+        String callId = traffic.createCall().getCallId();
+        String otherCallId = traffic.createCall().getCallId();
+        createAndEndCalls(120);
+        CommandResult successor = getValue(cluster.sendCommand(
+                callId,
+                traffic.createCommand(Command.Type.BRIDGE)
+                        .setOtherCallId(otherCallId)
+                        .build()));
         createAndEndCalls(1);
         compactGatewayLogs();
-        Subscription late = createSubscription("late");
-        getValue(cluster.sendCommand(
-                changedCallId,
-                traffic.createCommand(Command.Type.PAUSE_RECORDING).build()));
-        String liveCallId = traffic.createCall().getCallId();
+        var afterOffset = OptionalLong.of(getEndOffset());
+        getValue(hangUpCall(successor.getCallId()));
         createAndEndCalls(1);
-        List<Event> newestEvents = List.copyOf(TestStream.openAfter(cluster, late.ackedOffset()).events);
-        List<String> copiedNodeIds = switchesCopied ? nodeIds : cluster.gatewayIds;
-        stopNodes(copiedNodeIds);
-        SimulatedDisk.Backup originalDisk = getDisk("gateway-4").createBackup();
-        cluster.gatewayIds.forEach(nodeId -> keepOldestSegments(nodeId, nodeId.equals("gateway-4") ? 2 : 1));
+        var source = new StreamRequest.Ephemeral(
+                Filter.newBuilder().addCallIds(callId).build());
+        List<Event> hangups = TestStream.openStream(cluster, source, afterOffset).events.stream()
+                .filter(Event::hasBill)
+                .toList();
+        assertThat(hangups).hasSize(2);
 
-        startFromCopies(copyDisks(copiedNodeIds));
-        cluster.recoverGroups();
-        restartNodes();
-        cluster.restoreDisk("gateway-4", originalDisk);
-        cluster.waitUntilServing();
+        recoverFromCopiesWithOldestSegment();
 
-        List<Event> events = cluster.readFeed("gateway-1");
-        assertThat(events)
-                .containsSequence(oldestEvents)
-                .containsSequence(newestEvents)
-                .doesNotHaveDuplicates();
-        assertThat(events)
-                .filteredOn(event -> event.hasBill() && event.getReason() == Event.Reason.DATA_LOSS)
-                .extracting(Event::getCallId)
-                .isEqualTo(switchesCopied ? List.of(liveCallId) : List.of());
-        for (String nodeId : cluster.gatewayIds) {
-            assertThat(cluster.readFeed(nodeId)).as(nodeId).isEqualTo(events);
-            assertThat(cluster.readLiveCalls(nodeId))
-                    .noneMatch(call -> call.getCallId().equals(endedCallId));
+        assertThat(cluster.readFeed("gateway-1")).containsAll(hangups);
+        TestStream stream = TestStream.openStream(cluster, source, afterOffset);
+        if (stream.errors.isEmpty()) {
+            assertThat(stream.events).as("hangups of the successor").containsAll(hangups);
+        } else {
+            assertThat(stream.errors).containsExactly(ErrorCode.CURSOR_EXPIRED);
         }
-        for (long offset : List.of(0L, early.ackedOffset(), late.ackedOffset() - 1)) {
-            assertThat(TestStream.openAfter(cluster, offset).errors).containsExactly(ErrorCode.CURSOR_EXPIRED);
-        }
-        assertThat(openSubscription(early).errors).containsExactly(ErrorCode.CURSOR_EXPIRED);
-        assertThat(openSubscription(late).events)
-                .startsWith(newestEvents.toArray(Event[]::new))
-                .isEqualTo(TestStream.openAfter(cluster, late.ackedOffset()).events);
     }
 
     @Test
@@ -431,56 +463,25 @@ class RestoreTest {
         assertThat(small.readPlan().outdatedNodeIds()).containsExactly("switch-1");
     }
 
-    private void assertRecoveryKeepsEventsOfOldSegments(List<String> lateNodeIds) {
-        createAndEndCalls(20);
-        List<String> oldestCallIds = cluster.readFeed("gateway-1").stream()
-                .limit(5)
-                .map(Event::getCallId)
-                .toList();
-        createAndEndCalls(200);
-        compactGatewayLogs();
-        stopNodes(nodeIds);
-        cluster.gatewayIds.forEach(nodeId -> keepOldestSegments(nodeId, 1));
-
-        startFromCopies(copyDisks(nodeIds));
-        stopNodes(lateNodeIds);
-        cluster.simulation.runFor(5 * SECOND);
-        assertThat(getValue(cluster.executePlan(cluster.readPlan().getId())).groups())
-                .hasSize(GROUP_COUNT);
-        lateNodeIds.forEach(cluster::startNode);
-        cluster.simulation.runFor(5 * SECOND);
-        cluster.waitUntilServing();
-
-        assertThat(cluster.readFeed("gateway-1"))
-                .as("events of the copies")
-                .extracting(Event::getCallId)
-                .containsAll(oldestCallIds);
-    }
-
     private void compactGatewayLogs() {
         cluster.gatewayIds.forEach(
                 nodeId -> cluster.getNode(nodeId).getReplication().getLogs().forEach(ReplicatedLog::requestSnapshot));
         cluster.simulation.runFor(60 * SECOND);
     }
 
-    private void keepOldestSegments(String nodeId, int segmentCount) {
-        SimulatedDisk disk = getDisk(nodeId);
-        disk.listFiles().stream()
-                .filter(path -> path.endsWith(".segment"))
-                .skip(segmentCount)
-                .forEach(disk::delete);
-    }
+    /** Loses the events between the oldest segment and the last {@link #compactGatewayLogs}. */
+    private void recoverFromCopiesWithOldestSegment() {
+        stopNodes(nodeIds);
+        for (String nodeId : cluster.gatewayIds) {
+            SimulatedDisk disk = getDisk(nodeId);
+            disk.listFiles().stream()
+                    .filter(path -> path.endsWith(".segment"))
+                    .skip(1)
+                    .forEach(disk::delete);
+        }
 
-    private Subscription createSubscription(String name) {
-        var key = new SubscriptionKey("finance", name);
-        return cluster.waitForValue(callback -> cluster.getFeed("gateway-1")
-                .getSubscriptions()
-                .put(key, Filter.getDefaultInstance(), Partitioning.NONE, false, 2, callback));
-    }
-
-    private TestStream openSubscription(Subscription subscription) {
-        return TestStream.openStream(
-                cluster, new StreamRequest.Durable(subscription.key(), "", 0), OptionalLong.empty());
+        startFromCopies(copyDisks(nodeIds));
+        cluster.recoverGroups();
     }
 
     private RecoveryPlan recoverGroups(boolean forced) {

@@ -163,13 +163,9 @@ public final class RestoredCluster {
                 state.getFeed().getEndOffset(),
                 batch -> batch.getEvents().forEach(encoded -> {
                     Event event = Messages.parseMessage(Event.parser(), encoded);
-                    LiveCall call = calls.findCall(event.getCallId());
-                    long lastSequence = call == null ? 0 : new WireCall(call.wrapState()).getSequence();
-                    // As on a gateway, a call is unknown if every replica has lost one of its events.
-                    if (event.getSequence() <= lastSequence + 1) {
+                    // As on a gateway, a call stays unknown if every replica has lost its first event.
+                    if (event.getSequence() <= 1 || calls.findCall(event.getCallId()) != null) {
                         calls.applyEvent(event);
-                    } else {
-                        calls.removeCall(event.getCallId());
                     }
                 }));
         return calls.copyCalls();

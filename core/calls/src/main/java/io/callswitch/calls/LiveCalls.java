@@ -36,10 +36,6 @@ public final class LiveCalls {
         }
     }
 
-    public void removeCall(String callId) {
-        calls.remove(callId);
-    }
-
     public @Nullable LiveCall findCall(String callId) {
         return calls.get(callId);
     }

@@ -7,7 +7,6 @@ import io.callswitch.feed.proto.OperationBatch;
 import io.callswitch.feed.proto.SegmentLineage;
 import io.callswitch.feed.recovery.OffsetMap;
 import io.callswitch.feed.recovery.PublishedEntries;
-import io.callswitch.feed.recovery.SegmentGaps;
 import io.callswitch.feed.segment.SegmentLog;
 import io.callswitch.feed.sequencer.PublicationIntake;
 import io.callswitch.feed.store.EventCopier;
@@ -79,13 +78,7 @@ public final class FeedReplica implements Feed {
                 environment, replication, settings, cluster, store, space, forwarder, availability, listeners);
         subscriptions = new ForwardedSubscriptions(
                 environment, settings, cluster, machine::getState, forwarder, store, availability);
-        publishedEntries = new PublishedEntries(replication.getRecovery(), store);
-        replication
-                .getRecovery()
-                .setSnapshotConverter((content, seed, lastTerm) ->
-                        environment.network().getFormats().canWriteFormat3()
-                                ? SegmentGaps.closeGap(content, seed, lastTerm)
-                                : content);
+        publishedEntries = new PublishedEntries(replication.getRecovery());
         health = new FeedHealth(machine, store, space, availability);
         health.registerMetrics(environment.metrics());
 

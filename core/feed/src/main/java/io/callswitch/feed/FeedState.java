@@ -118,13 +118,8 @@ final class FeedState {
         Generation previousGeneration = offsets.getGeneration();
         OffsetMap newOffsets = offsets.applyEntry(term, steps, floorOffset, endOffset);
         if (!newOffsets.equals(offsets)) {
-            long minCursor = offsets.getMinValidCursor();
-            // The events before a pending gap move by its size too.
-            floorOffset = offsets.toPublic(offsets.toStored(floorOffset));
             subscriptionTable.moveCursors(
-                    minCursor,
-                    moveEvents(newOffsets),
-                    newOffsets.getGeneration().getFirstTerm());
+                    moveEvents(newOffsets), newOffsets.getGeneration().getFirstTerm());
         }
         return previousGeneration.isBefore(offsets.getGeneration());
     }

@@ -146,7 +146,7 @@ final class FeedStateMachine implements StateMachine {
     }
 
     private void discardSupersededEvents() {
-        List<FeedGeneration> generations = state.getOffsets().listStoredGenerations();
+        List<FeedGeneration> generations = state.getOffsets().history().getGenerationsList();
         if (!generations.isEmpty()) {
             store.discardSupersededEvents(generations);
         }

@@ -32,9 +32,6 @@ public interface GroupRecovery {
     /** Spreads {@code seeds} to every node. Their generation must be reserved on a majority of the switch nodes. */
     void seedGroups(List<GroupSeed> seeds);
 
-    /** Sets the function for the snapshot of a local seed that has a {@code stored_events_end}. */
-    void setSnapshotConverter(SnapshotConverter converter);
-
     /** Returns the cause of a recovered group's latest generation. */
     RecoveryCause getCause(int groupId);
 
@@ -49,10 +46,4 @@ public interface GroupRecovery {
 
     /** Opens the replicas of a copy, of which the operator knows that it holds the original's last state. */
     void confirmMove();
-
-    /** Adapts a seed's snapshot before its generation starts. */
-    interface SnapshotConverter {
-        /** Returns {@code content} if it needs no change. {@code lastTerm} is the term of the log's last entry. */
-        ByteString convertSnapshot(ByteString content, GroupSeed seed, long lastTerm);
-    }
 }

@@ -217,22 +217,15 @@ public final class ClusterRecovery {
         }
         LOG.warn("Recovering {} groups in generation {}", plan.groups().size(), requested.getGeneration());
         groups.seedGroups(plan.groups().stream()
-                .map(group -> createSeed(group, requested.getGeneration(), members))
+                .map(group -> GroupSeed.newBuilder()
+                        .setGroupId(group.groupId())
+                        .setGeneration(requested.getGeneration())
+                        .setStorageId(group.seedStorageId())
+                        .setCommitIndex(group.commitIndex())
+                        .setCause(group.cause())
+                        .build())
                 .toList());
         return Result.of(plan);
-    }
-
-    private static GroupSeed createSeed(RecoveryPlan.LostGroup group, int generation, MemberReports members) {
-        var seed = GroupSeed.newBuilder()
-                .setGroupId(group.groupId())
-                .setGeneration(generation)
-                .setStorageId(group.seedStorageId())
-                .setCommitIndex(group.commitIndex())
-                .setCause(group.cause());
-        if (group.groupId() == Groups.FEED) {
-            members.findStoredEventsEnd().ifPresent(seed::setStoredEventsEnd);
-        }
-        return seed.build();
     }
 
     /** Nodes keep the state with the highest version, so a recovered state must outrank every state that was lost. */

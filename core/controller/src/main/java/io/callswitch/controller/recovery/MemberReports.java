@@ -4,14 +4,10 @@ import io.callswitch.controller.Topologies;
 import io.callswitch.controller.proto.ControllerState;
 import io.callswitch.controller.proto.NodeReport;
 import io.callswitch.controller.proto.Topology;
-import io.callswitch.protocol.proto.Role;
-import io.callswitch.replication.proto.StorageReport;
-import io.callswitch.replication.proto.StoredEventsEnd;
 import io.callswitch.runtime.Messages;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -44,21 +40,6 @@ record MemberReports(
                         .map(answer -> "This node has missed changes of the cluster. Send the request to "
                                 + answer.getKey() + ".")
                         .orElse(null));
-    }
-
-    /** Returns the highest end among the event stores, unless a node that may hold events has not reported one. */
-    Optional<StoredEventsEnd> findStoredEventsEnd() {
-        List<StorageReport> storages = topology.getMembersList().stream()
-                .filter(member ->
-                        Topologies.hasRole(member, Role.GATEWAY) || Topologies.hasRole(member, Role.SEQUENCER))
-                .map(member -> reports.getOrDefault(Topologies.getId(member), NodeReport.getDefaultInstance())
-                        .getStorage())
-                .toList();
-        return storages.stream().allMatch(StorageReport::hasStoredEventsEnd)
-                ? storages.stream()
-                        .map(StorageReport::getStoredEventsEnd)
-                        .max(Comparator.comparingLong(StoredEventsEnd::getStoredOffset))
-                : Optional.empty();
     }
 
     RecoveryPlan createPlan(boolean forced) {

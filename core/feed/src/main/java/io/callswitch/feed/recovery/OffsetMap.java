@@ -10,13 +10,11 @@ import io.callswitch.feed.proto.FeedMessage;
 import io.callswitch.feed.proto.OffsetBase;
 import io.callswitch.feed.proto.OffsetHistory;
 import io.callswitch.feed.proto.RecoveryStep;
-import io.callswitch.feed.proto.SegmentGap;
 import io.callswitch.protocol.Groups;
 import io.callswitch.protocol.recovery.CounterRange;
 import io.callswitch.protocol.recovery.Generation;
 import io.callswitch.replication.Replication;
 import io.callswitch.replication.proto.RecoveryCause;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.random.RandomGenerator;
 
@@ -88,27 +86,8 @@ public record OffsetMap(OffsetHistory history) {
                 || (message.hasCopyReply() && senderGeneration.isBefore(getGeneration()));
     }
 
-    /** Returns the generations, and the one that a pending gap starts. Each names where a store must drop older events. */
-    public List<FeedGeneration> listStoredGenerations() {
-        List<FeedGeneration> generations = new ArrayList<>(history.getGenerationsList());
-        if (history.hasPendingGap()) {
-            generations.add(describeGapGeneration().build());
-        }
-        return generations;
-    }
-
-    /** Returns the lowest cursor that would skip no event of a pending gap. */
-    public long getMinValidCursor() {
-        return history.hasPendingGap() ? toPublic(history.getPendingGap().getStoredOffset()) : 0;
-    }
-
     public long toStored(long publicOffset) {
-        long storedOffset = publicOffset - history.getShift();
-        if (!history.hasPendingGap() || publicOffset >= getMinValidCursor()) {
-            return storedOffset;
-        }
-        SegmentGap gap = history.getPendingGap();
-        return Math.min(storedOffset + gap.getEventCount(), gap.getStoredOffset());
+        return publicOffset - history.getShift();
     }
 
     public long toPublic(long storedOffset) {
@@ -145,8 +124,8 @@ public record OffsetMap(OffsetHistory history) {
         for (FeedGeneration start : history.getGenerationsList()) {
             long storedOffset = offset - start.getPreviousShift();
             if (start.getGeneration() > Math.max(history.getLossGeneration(), history.getForcedGeneration())
-                    && storedOffset >= (start.hasEventCountAfterGap() ? start.getStoredEndOffset() : 0)
-                    && storedOffset <= start.getStoredEndOffset() + start.getEventCountAfterGap()) {
+                    && storedOffset >= 0
+                    && storedOffset <= start.getStoredEndOffset()) {
                 return toPublic(storedOffset);
             }
         }
@@ -162,24 +141,10 @@ public record OffsetMap(OffsetHistory history) {
                 .build());
     }
 
-    private FeedGeneration.Builder describeGapGeneration() {
-        return FeedGeneration.newBuilder()
-                .setGeneration(history.getPendingGap().getGeneration())
-                .setPreviousShift(history.getShift())
-                .setStoredEndOffset(history.getPendingGap().getStoredOffset());
-    }
-
     private OffsetMap applyBase(
             Generation generation, List<RecoveryStep> steps, long storedFloorOffset, long storedEndOffset) {
-        OffsetHistory.Builder next = history.toBuilder().clearBasePending().clearPendingGap();
-        SegmentGap gap = history.getPendingGap();
-        if (history.hasPendingGap()) {
-            next.addGenerations(describeGapGeneration().setEventCountAfterGap(storedEndOffset - gap.getStoredOffset()));
-            // Only the gap's own generation has the range of the offsets that skip no event.
-            next.setLossGeneration(
-                    gap.getGeneration() == generation.number() ? generation.number() - 1 : generation.number());
-        }
-        if (getGeneration().isBefore(generation) && gap.getGeneration() != generation.number()) {
+        OffsetHistory.Builder next = history.toBuilder().clearBasePending();
+        if (getGeneration().isBefore(generation)) {
             next.addGenerations(FeedGeneration.newBuilder()
                     .setGeneration(generation.number())
                     .setPreviousShift(history.getShift())

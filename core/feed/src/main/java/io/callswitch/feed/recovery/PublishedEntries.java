@@ -4,32 +4,24 @@ import com.google.protobuf.ByteString;
 import io.callswitch.feed.codec.WireFeedEntry;
 import io.callswitch.feed.proto.FeedSnapshot;
 import io.callswitch.feed.proto.SequencerState.ShardPosition;
-import io.callswitch.feed.store.EventStore;
 import io.callswitch.protocol.Groups;
 import io.callswitch.protocol.PublicationReader;
 import io.callswitch.replication.GroupRecovery;
 import io.callswitch.replication.proto.PublishedEntry;
 import io.callswitch.replication.proto.StorageReport;
-import io.callswitch.replication.proto.StoredEventsEnd;
 import io.callswitch.runtime.Messages;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.TreeMap;
 
-/** Tells a recovery the last entry of each shard that the local replica of the feed holds, also while that is closed, and where its closed segments end. */
+/** Tells a recovery the last entry of each shard that the local replica of the feed holds, also while that is closed. */
 public final class PublishedEntries {
     private final GroupRecovery recovery;
-    private final EventStore store;
     private final Map<Integer, ShardPosition> storedPositions = new TreeMap<>();
     private boolean readStarted;
     private boolean readFinished;
-    private boolean scanStarted;
-    private boolean scanFinished;
-    private Optional<StoredEventsEnd> storedEventsEnd = Optional.empty();
 
-    public PublishedEntries(GroupRecovery recovery, EventStore store) {
-        this.store = store;
+    public PublishedEntries(GroupRecovery recovery) {
         this.recovery = recovery;
     }
 
@@ -40,27 +32,12 @@ public final class PublishedEntries {
             recovery.readStoredLog(Groups.FEED, this::addSnapshot, this::addPayload, () -> readFinished = true);
         }
         report.setReadingFeed(report.getUnconfirmedCopy() && !readFinished);
-        if (recovery.isStarted() && store.isClosed()) {
-            writeStoredEventsEnd(report);
-        }
         for (ShardPosition position : report.getUnconfirmedCopy() ? storedPositions.values() : appliedPositions) {
             report.addPublishedEntries(PublishedEntry.newBuilder()
                     .setShard(position.getShard())
                     .setPublicationIndex(position.getLastIndex())
                     .setTerm(position.getLastTerm()));
         }
-    }
-
-    private void writeStoredEventsEnd(StorageReport.Builder report) {
-        if (!scanStarted) {
-            scanStarted = true;
-            store.readClosedEnd(end -> {
-                storedEventsEnd = end;
-                scanFinished = true;
-            });
-        }
-        report.setReadingFeed(report.getReadingFeed() || !scanFinished);
-        storedEventsEnd.ifPresent(report::setStoredEventsEnd);
     }
 
     private void addSnapshot(ByteString content) {

@@ -160,7 +160,6 @@ public final class Reconciliation {
                             .setPhase(ReconciliationPhase.REPAIR)
                             .setEventsLost(eventsLost);
                     callsByShard.getOrDefault(shard, List.of()).forEach(call -> addLiveCall(repair, call));
-                    markStaleCalls(repair);
                     sendToOwner(repair);
                 }
                 startPass(request.getPassId() + 1);
@@ -175,22 +174,6 @@ public final class Reconciliation {
         if (!movedLegIds.isEmpty()) {
             repair.addMovedLegsBuilder().setCallId(state.getCallId()).addAllLegIds(movedLegIds);
             repair.addSupersededCallIds(state.getCallId());
-        }
-    }
-
-    /** Keeps the calls whose hangups may be in a gap of the segments from getting second ones. */
-    private void markStaleCalls(ReconciliationRequest.Builder repair) {
-        long staleThroughMicros = sequencer.getLosses().getStaleThroughMicros();
-        if (staleThroughMicros == 0) {
-            return;
-        }
-        if (Objects.requireNonNull(inventories.get(repair.getShard())).getRecovering()) {
-            repair.addAllSupersededCallIds(repair.getLastEventMicrosByCallMap().entrySet().stream()
-                    .filter(call -> call.getValue() <= staleThroughMicros)
-                    .map(Map.Entry::getKey)
-                    .toList());
-        } else {
-            repair.setEventsLost(true);
         }
     }
 

@@ -75,17 +75,14 @@ final class EncodedCall {
         return creationOrder;
     }
 
-    /** Returns false if events before {@code event} are missing. The first event must hold the whole state. */
-    boolean applyEvent(WireMessage event) {
+    /** The first event must hold the whole state. */
+    void applyEvent(WireMessage event) {
         if (size == 0) {
             startMicros = event.getLong(Event.TIME_MICROS_FIELD_NUMBER);
             setState(event.getContent(Event.CALL_FIELD_NUMBER));
         } else {
             var call =
                     new WireCall(new WireMessage(buffer, 0, size, WireCall.LAST_FIELD), CallKeys.toCallNumber(callKey));
-            if (event.getLong(Event.SEQUENCE_FIELD_NUMBER) > call.getSequence() + 1) {
-                return false;
-            }
             setState(CallReducer.applyEvent(call, new WireEvent(event)).toByteString());
         }
         epoch = event.getLong(Event.EPOCH_FIELD_NUMBER);
@@ -94,7 +91,6 @@ final class EncodedCall {
             owner = event.getString(Event.OWNER_FIELD_NUMBER);
         }
         keyBits |= collectKeyBits(event);
-        return true;
     }
 
     static long selectKeyBits(String key) {

@@ -58,9 +58,9 @@ final class EncodedCalls {
             call = new EncodedCall(callKey, call == null ? offset : call.getCreationOrder());
             callsByKey.put(callKey, call);
         }
-        // A call is unknown after its first event only if one of its events was lost on every replica.
-        if (call != null && !call.applyEvent(event)) {
-            callsByKey.remove(callKey);
+        // A call is unknown after its first event only if that event was lost on every replica.
+        if (call != null) {
+            call.applyEvent(event);
         }
     }
 

@@ -1,9 +1,7 @@
 package io.callswitch.feed.segment;
 
-import io.callswitch.feed.EventBatch;
 import io.callswitch.feed.proto.SegmentRecord;
 import io.callswitch.feed.recovery.GenerationMarkers;
-import io.callswitch.replication.proto.StoredEventsEnd;
 import io.callswitch.runtime.Disk;
 import io.callswitch.runtime.DiskFile;
 import java.nio.ByteBuffer;
@@ -74,30 +72,6 @@ final class SegmentDirectory {
                 .filter(NAME.asMatchPredicate())
                 .map(name -> Long.parseLong(name.substring(0, NAME_DIGITS)))
                 .toList();
-    }
-
-    /** Returns the last intact event of the newest segment, and changes no file. The directory need not be open. */
-    StoredEventsEnd readEnd() {
-        List<Long> firstOffsets = disk.exists(PATH) ? listSegments() : List.of();
-        var end = StoredEventsEnd.newBuilder();
-        if (firstOffsets.isEmpty()) {
-            return end.build();
-        }
-        end.setStoredOffset(firstOffsets.getLast() - 1);
-        try (SegmentFile file = openSegment(firstOffsets.getLast())) {
-            SegmentFile.StoredRecord record = file.readRecord(0);
-            end.setMaxTimeMicros(record.decodeContent().getCheckpoint().getMaxTimeMicros());
-            record = file.readRecord(record.endPosition());
-            while (record.decodeContent().hasBlock()) {
-                EventBatch batch = record.toBatch();
-                end.setStoredOffset(batch.getLastOffset())
-                        .setMaxTimeMicros(Math.max(end.getMaxTimeMicros(), batch.findMaxTimeMicros()));
-                record = file.readRecord(record.endPosition());
-            }
-        } catch (CorruptSegmentException _) {
-            // A segment that is not sealed ends with its file, or at a torn record.
-        }
-        return end.build();
     }
 
     GenerationMarkers getGenerationMarkers() {

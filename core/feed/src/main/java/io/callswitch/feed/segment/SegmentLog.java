@@ -11,9 +11,7 @@ import io.callswitch.feed.proto.Filter;
 import io.callswitch.feed.proto.SegmentLineage;
 import io.callswitch.protocol.ErrorCode;
 import io.callswitch.protocol.Problem;
-import io.callswitch.replication.proto.StoredEventsEnd;
 import io.callswitch.runtime.Disk;
-import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -59,16 +57,6 @@ public final class SegmentLog {
 
     public long getLastOffset() {
         return run.getLastOffset();
-    }
-
-    /** Reads the end of the segments without recovering them. The result is empty after an I/O error. */
-    public Optional<StoredEventsEnd> readClosedEnd() {
-        try {
-            return Optional.of(directory.readEnd());
-        } catch (UncheckedIOException exception) {
-            LOGGER.warn("Cannot read the newest segment: {}", exception.getMessage());
-            return Optional.empty();
-        }
     }
 
     /** Sets the size cap, and whether expired segments must be deleted at once. */

@@ -18,7 +18,6 @@ import io.callswitch.feed.segment.SegmentLog;
 import io.callswitch.protocol.ErrorCode;
 import io.callswitch.protocol.ProblemException;
 import io.callswitch.protocol.Result;
-import io.callswitch.replication.proto.StoredEventsEnd;
 import io.callswitch.runtime.DiskBudget;
 import io.callswitch.runtime.Environment;
 import io.callswitch.runtime.Scheduler;
@@ -105,16 +104,6 @@ public final class EventStore {
     /** Recovers the segments on the worker. */
     public void open() {
         writeEvents();
-    }
-
-    /** Returns whether this process has neither recovered the segments nor begun to. */
-    public boolean isClosed() {
-        return !opened && queuedTaskCount == 0;
-    }
-
-    /** Reads the end of the segments, and leaves the store closed. */
-    public void readClosedEnd(Consumer<Optional<StoredEventsEnd>> callback) {
-        worker.submit(segments::readClosedEnd, callback);
     }
 
     /** Returns whether the store holds every applied event, and has synced those that the log does not hold. */

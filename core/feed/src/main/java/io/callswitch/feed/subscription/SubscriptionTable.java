@@ -112,12 +112,10 @@ public final class SubscriptionTable {
     }
 
     /** Moves every cursor by {@code distance}, and skips the consumer epochs through {@code lastSkippedEpoch}. */
-    public void moveCursors(long minCursor, long distance, long lastSkippedEpoch) {
+    public void moveCursors(long distance, long lastSkippedEpoch) {
         lastConsumerEpoch = Math.max(lastConsumerEpoch, lastSkippedEpoch);
-        subscriptions.replaceAll((key, subscription) -> Partitions.changePartitions(
-                subscription,
-                key,
-                partition -> Cursors.move(partition, partition.getAckedOffset() < minCursor ? 0 : distance)));
+        subscriptions.replaceAll((key, subscription) ->
+                Partitions.changePartitions(subscription, key, partition -> Cursors.move(partition, distance)));
     }
 
     /** Applies a committed operation to a feed that retains the offsets in ({@code floorOffset}, {@code endOffset}]. */

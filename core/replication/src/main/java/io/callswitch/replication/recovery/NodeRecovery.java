@@ -122,11 +122,6 @@ public final class NodeRecovery implements GroupRecovery {
     }
 
     @Override
-    public void setSnapshotConverter(SnapshotConverter converter) {
-        state.setSnapshotConverter(converter);
-    }
-
-    @Override
     public RecoveryCause getCause(int groupId) {
         return state.getSeed(groupId).getCause();
     }

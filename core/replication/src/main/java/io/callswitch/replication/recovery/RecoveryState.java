@@ -2,7 +2,6 @@ package io.callswitch.replication.recovery;
 
 import com.google.protobuf.ByteString;
 import io.callswitch.protocol.recovery.Generation;
-import io.callswitch.replication.GroupRecovery.SnapshotConverter;
 import io.callswitch.replication.peer.RecoveryGossip;
 import io.callswitch.replication.proto.GroupMember;
 import io.callswitch.replication.proto.GroupSeed;
@@ -15,12 +14,9 @@ import io.callswitch.replication.raft.ReplicaGate;
 import io.callswitch.runtime.Environment;
 import io.callswitch.runtime.Messages;
 import io.callswitch.storage.FileBinding;
-import io.callswitch.storage.GroupStore;
 import io.callswitch.storage.Storage;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
-import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
-import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.Collection;
 import java.util.List;
 import java.util.function.IntPredicate;
@@ -56,9 +52,6 @@ public final class RecoveryState implements ReplicaGate, RecoveryGossip {
     private long outdatedStorageId;
 
     private int restoreGeneration;
-    private SnapshotConverter snapshotConverter = (content, _, _) -> content;
-    private final IntSet convertingGroupIds = new IntOpenHashSet();
-    private int convertedGeneration;
 
     public RecoveryState(Environment environment, Storage storage) {
         this.nodeId = environment.nodeId();
@@ -103,12 +96,7 @@ public final class RecoveryState implements ReplicaGate, RecoveryGossip {
             }
             if (isLocal(seed) && isClosed.test(seed.getGroupId())) {
                 var log = new RaftLog(seed.getGroupId(), storage.openGroup(seed.getGroupId()));
-                if (isCurrent(seed.getGroupId(), log.getTerm()) || convertingGroupIds.contains(seed.getGroupId())) {
-                    continue;
-                }
-                if (needsSnapshotConversion(seed, log)) {
-                    convertSnapshot(seed, log);
-                } else {
+                if (!isCurrent(seed.getGroupId(), log.getTerm())) {
                     startGeneration(seed, log);
                 }
             }
@@ -169,10 +157,6 @@ public final class RecoveryState implements ReplicaGate, RecoveryGossip {
         storage.putValue(ROLLBACK_KEY, ByteString.EMPTY);
     }
 
-    void setSnapshotConverter(SnapshotConverter converter) {
-        snapshotConverter = converter;
-    }
-
     void confirmCopy() {
         copyConfirmed = true;
     }
@@ -218,32 +202,6 @@ public final class RecoveryState implements ReplicaGate, RecoveryGossip {
 
     private boolean isCopy() {
         return copiedStorageId != 0 && copiedStorageId == storage.getStorageId();
-    }
-
-    private boolean needsSnapshotConversion(GroupSeed seed, RaftLog log) {
-        return seed.hasStoredEventsEnd()
-                && seed.getGeneration() != convertedGeneration
-                && log.getStore().getSnapshotHeader().index() > 0;
-    }
-
-    /** The result is durable before any replica applies it. A crash until then repeats the conversion. */
-    private void convertSnapshot(GroupSeed seed, RaftLog log) {
-        convertingGroupIds.add(seed.getGroupId());
-        GroupStore store = log.getStore();
-        Runnable completion = () -> {
-            convertingGroupIds.remove(seed.getGroupId());
-            convertedGeneration = seed.getGeneration();
-            seedListener.run();
-        };
-        store.readSnapshot(content -> {
-            ByteString converted = snapshotConverter.convertSnapshot(content, seed, log.getLastTerm());
-            // The leader of a later recovery may have replaced the log meanwhile.
-            if (converted.equals(content) || !seed.equals(getSeed(seed.getGroupId()))) {
-                completion.run();
-            } else {
-                store.saveSnapshot(store.getSnapshotHeader(), () -> converted, () -> storage.runAfterSync(completion));
-            }
-        });
     }
 
     private void startGeneration(GroupSeed seed, RaftLog log) {
