@@ -284,6 +284,17 @@ test("accepts a leg that is released after its gather's deadline", () => {
   assert.deepEqual(fixture.findViolations(), {});
 });
 
+test("a snapshot must omit the source of a join that names a lost event", () => {
+  const findViolations = (sequenceSum: number) => {
+    const fixture = new Fixture();
+    fixture.events[4]!.data.sources![0]!.last_sequence = 3;
+    fixture.records.push({ kind: "snapshot", offset: 5, sequenceSum });
+    return fixture.findViolations();
+  };
+  assert.deepEqual(findViolations(1), { causal_order: 1 });
+  assert.deepEqual(findViolations(3), { causal_order: 1, snapshot: 1 });
+});
+
 for (const [rule, description, plantViolation] of PLANTED_VIOLATIONS) {
   test(`reports ${description} as ${rule}`, () => {
     const fixture = new Fixture();

@@ -148,6 +148,8 @@ export class FeedRules {
           event,
           `names ${sourceId}:${lastSequence}, but that call is ${JSON.stringify(source)}`,
         );
+        // The event closes its source even if a recovery has lost the source's last events.
+        if (source?.isClosed === false) this.closeCall(source);
         continue;
       }
       const lostLegIds = source.legIds.filter((legId) => !targetLegIds.includes(legId));
