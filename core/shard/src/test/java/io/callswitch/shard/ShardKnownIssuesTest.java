@@ -18,6 +18,7 @@ import io.callswitch.shard.proto.ShardSnapshot;
 import io.callswitch.shard.state.ShardState;
 import io.callswitch.testing.ExpectedFailure;
 import java.io.IOException;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class ShardKnownIssuesTest {
@@ -57,6 +58,16 @@ class ShardKnownIssuesTest {
         assertThat(cluster.sendSignal(digit.build()).awaitError()).as("repeat").isNull();
         assertThat(cluster.sendSignal(digit.setSignalSequence(2).build()).awaitError())
                 .isEqualTo(ErrorCode.INVALID_STATE);
+        for (Signal.Type type : List.of(Signal.Type.HANGUP, Signal.Type.PLAYBACK_FINISHED)) {
+            Signal.Builder signal = digit.clone().setType(type).setOccurredAtMicros(releaseMicros - 11 * SECOND / 10);
+            assertThat(cluster.sendSignal(signal.build()).awaitError())
+                    .as("%s 1.1 s before the release", type)
+                    .isEqualTo(ErrorCode.INVALID_STATE);
+            signal.setOccurredAtMicros(releaseMicros - 9 * SECOND / 10);
+            assertThat(cluster.sendSignal(signal.build()).awaitError())
+                    .as("%s 0.9 s before the release", type)
+                    .isNull();
+        }
         assertThat(cluster.sendSignal(digit.setOccurredAtMicros(releaseMicros).build())
                         .awaitError())
                 .as("digit that races with the release")

@@ -85,6 +85,19 @@ class CallRulesTest extends CheckerFixture {
         assertViolatedRules(waiting ? new Rule[0] : new Rule[] {Rule.LEG_NOT_RELEASED});
     }
 
+    @ParameterizedTest
+    @CsvSource({"g, call.dequeued", "f, call.attributes_changed"})
+    void detectsDialedLegAloneAfterItsStayOrDuringAnotherLegsStay(String enqueuedLegId, String nextType) {
+        history.addEvent("F 2 leg.created {'leg_id':'g','data':{}}");
+        history.addEvent("F 3 leg.answered {'leg_id':'f','data':{}}");
+        history.addEvent("F 4 call.enqueued {'data':{'stay_id':'s','leg_id':'" + enqueuedLegId + "'}}");
+        history.addEvent("F 5 " + nextType + " {'data':{'stay_id':'s'}}");
+        history.addEvent(
+                "F 6 leg.hangup {'leg_id':'f','data':{'reason':'hangup','answered_at':'START','ended_at':'START'}}");
+        history.addEvent("F 7 leg.ringing {'leg_id':'g','time':'END','data':{}}");
+        assertViolatedRules(Rule.LEG_NOT_RELEASED);
+    }
+
     @Test
     void detectsAbandonmentOfAnsweredStay() {
         history.addEvent("F 2 call.enqueued {'data':{'stay_id':'s','leg_id':'f'}}");
