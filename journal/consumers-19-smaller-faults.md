@@ -5,4 +5,5 @@
 - **Cause:** Each had its own: a check only during catch-up, an omitted field, a comparison with escaped JSON, a length in UTF-16 units, and an unread parameter.
 - **Fix:** Each is corrected; another application's name gets 400. `tail --agent-ids ,` is refused (`CommandLineTest`). The fixes of signals-11 and limits-11 cover escaped attribute keys and a request after a 400. Java's `createSubscription` omits the default `partitions` and `order`, which 0.1.0 refused as unknown fields.
 - **Test:** `StandbyTest`, `CallSearchTest`, `FilterLimitsTest`, `SubscriptionRequestsTest` and `ConsumerApiTest`.
-- **Open:** The original script still sees `blocked: false` if the events stop right after the socket is full. By reading, the check uses the channel's writability, which holds until 128 KiB wait behind the socket. No fix was tried, and no test shows it.
+- **Open:** The original script still sees `blocked: false` if the events stop right after the socket is full. By reading, the check uses the channel's writability, which holds until 128 KiB wait behind the socket. No fix was tried: the same flag delays the handover of a balanced partition, and nothing signals that a smaller backlog has drained.
+- **Expected failure:** "a consumer with few events behind its full socket is blocked" in the audit's `slow-consumers.ts`.

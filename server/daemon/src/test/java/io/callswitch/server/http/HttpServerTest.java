@@ -14,6 +14,7 @@ import io.callswitch.server.auth.Tickets;
 import io.callswitch.server.auth.TokenAuthenticator;
 import io.callswitch.server.monitoring.MetricsRoute;
 import io.callswitch.server.monitoring.PrometheusMetrics;
+import io.callswitch.testing.ExpectedFailure;
 import io.callswitch.transport.EventLoopScheduler;
 import io.callswitch.transport.HostPort;
 import io.callswitch.transport.IoCounters;
@@ -238,13 +239,23 @@ class HttpServerTest {
     void servesOtherReadersOfAPublicRouteWhileOneAddressDoesNotRead() throws IOException {
         try (Socket unread = openSocket(formatRequest("GET /large", "", ""))) {
             assertThat(unread.getInputStream().read()).isEqualTo('H');
-            assertThat(sendRequest("GET /metrics", "", "")).startsWith("HTTP/1.1 429");
+            assertThat(sendRequest("GET /large", "", "")).startsWith("HTTP/1.1 429");
 
             assertThat(sendRequest("GET /metrics", ADMIN, "")).startsWith("HTTP/1.1 200");
             var other = new Socket(InetAddress.getLoopbackAddress(), port, InetAddress.ofLiteral("127.0.0.2"), 0);
             other.getOutputStream()
                     .write(formatRequest("GET /metrics", CLOSE, "").getBytes(UTF_8));
             assertThat(readResponse(other)).startsWith("HTTP/1.1 200");
+        }
+    }
+
+    @Test
+    @ExpectedFailure(bug = "leads-25", message = "HTTP/1.1 429")
+    void servesAScrapeWithoutATokenWhileAnotherClientAtItsAddressDoesNotRead() throws IOException {
+        try (Socket unread = openSocket(formatRequest("GET /large", "", ""))) {
+            assertThat(unread.getInputStream().read()).isEqualTo('H');
+
+            assertThat(sendRequest("GET /metrics", "", "")).startsWith("HTTP/1.1 200");
         }
     }
 
