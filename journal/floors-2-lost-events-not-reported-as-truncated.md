@@ -13,3 +13,7 @@ which that change kept. The journal infers it from a missing sequence number bef
 **Cost:** recovery-7 is open: the events before the gap expire.
 
 **Test:** `RestoreTest.reportsEventsLostBetweenSegmentsAndLogsInTimeSearchHistoryAndJournal`.
+
+**Open, and older than that attempt:** If the switch nodes are copies too, a call with an event after the gap can stay `active` in the history, with
+`truncated: true`, although its owner answers 410. From reading, the feed's live calls lack it, so the reconciliation never withdraws it. No fix was attempted.
+The expected failure is `RestoreTest.reportsNoCallAsActiveThatARecoveryFromOldSegmentsHasLost`.

@@ -369,28 +369,52 @@ class RestoreTest {
 
         recoverFromCopiesWithOldestSegment();
 
-        CallHistory history =
-                Objects.requireNonNull(cluster.getNode("gateway-1").getHistory());
         List<Result<Long>> timeResults = Stream.of(0L, lastLostMicros - 1)
                 .map(timeMicros -> cluster.<Result<Long>>waitForCallback(
-                        callback -> history.findOffsetAtTime("test", timeMicros, callback)))
+                        callback -> getHistory().findOffsetAtTime("test", timeMicros, callback)))
                 .toList();
-        var query = new CallQuery(Map.of(), CallQuery.NO_FROM_TIME, CallQuery.NO_TO_TIME, CallQuery.FIRST_PAGE, 1000);
-        Lease<CallPage> page = cluster.waitForValue(callback -> history.findCalls("test", query, callback));
         Result<JournalPage> journal = cluster.waitForCallback(
                 callback -> cluster.getFeed("gateway-1").readJournal(endedInGapCallId, 0, 100, callback));
         assertAll(
                 () -> assertThat(timeResults)
                         .as("offsets of a time before the lost events, and of one among them")
                         .allSatisfy(result -> assertThat(getErrorCode(result)).isEqualTo(ErrorCode.CURSOR_EXPIRED)),
-                () -> assertThat(page.value().calls())
-                        .filteredOn(call -> call.getCallId().equals(changedInGapCallId))
+                () -> assertThat(findSummaries(changedInGapCallId))
                         .extracting(CallSummary::isTruncated)
                         .as("truncated in the history")
                         .containsExactly(true),
                 () -> assertThat(journal.map(JournalPage::truncated))
                         .as("truncated in the journal of a call whose hangup is lost")
                         .isNotEqualTo(Result.of(false)));
+    }
+
+    @Test
+    @ExpectedFailure(bug = "floors-2", message = "status in the history")
+    void reportsNoCallAsActiveThatARecoveryFromOldSegmentsHasLost() {
+        String callId = traffic.createCall().getCallId();
+        createAndEndCalls(120);
+        getValue(cluster.sendCommand(
+                callId, traffic.createCommand(Command.Type.START_RECORDING).build()));
+        Map<String, SimulatedDisk.Backup> switchCopies = copyDisks(cluster.switchIds);
+        createAndEndCalls(1);
+        compactGatewayLogs();
+        getValue(cluster.sendCommand(
+                callId,
+                traffic.createCommand(Command.Type.DIAL)
+                        .setTo("2041")
+                        .setTrunk(Trunks.MANUAL)
+                        .build()));
+        createAndEndCalls(1);
+        stopNodes(nodeIds);
+        switchCopies.forEach((nodeId, copy) -> getDisk(nodeId).restoreFiles(copy));
+
+        recoverFromCopiesWithOldestSegment();
+
+        assertThat(hangUpCall(callId)).isInstanceOf(Result.Failure.class);
+        assertThat(findSummaries(callId))
+                .extracting(call -> call.getEnd().status())
+                .as("status in the history")
+                .doesNotContain(CallState.Status.ACTIVE);
     }
 
     @Test
@@ -461,6 +485,19 @@ class RestoreTest {
         assertThat(result).as("result of the move").isInstanceOf(Result.Failure.class);
         assertThat(result.toString()).contains("has seen a later state of switch-1");
         assertThat(small.readPlan().outdatedNodeIds()).containsExactly("switch-1");
+    }
+
+    private CallHistory getHistory() {
+        return Objects.requireNonNull(cluster.getNode("gateway-1").getHistory());
+    }
+
+    private List<CallSummary> findSummaries(String callId) {
+        var query = new CallQuery(Map.of(), CallQuery.NO_FROM_TIME, CallQuery.NO_TO_TIME, CallQuery.FIRST_PAGE, 1000);
+        Lease<CallPage> page = cluster.waitForValue(callback -> getHistory().findCalls("test", query, callback));
+        page.release().run();
+        return page.value().calls().stream()
+                .filter(call -> call.getCallId().equals(callId))
+                .toList();
     }
 
     private void compactGatewayLogs() {
