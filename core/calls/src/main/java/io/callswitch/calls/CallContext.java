@@ -30,6 +30,11 @@ public interface CallContext {
         return false;
     }
 
+    /** Returns whether a gather that was due at {@code deadlineMicros} may no longer wait for the signals of other parties. */
+    default boolean hasPeerWaitExpired(long deadlineMicros) {
+        return false;
+    }
+
     /** Returns whether a delayed signal of {@code leg} can be expected soon. */
     default boolean isReachable(WireLeg leg) {
         return true;

@@ -51,6 +51,10 @@ final class CallEditor {
         return transition.mayLackSignals(leg, timeMicros);
     }
 
+    boolean mayHaveDelayedSignal(WireLeg leg, long signalMicros) {
+        return transition.mayHaveDelayedSignal(leg, signalMicros);
+    }
+
     boolean hasPendingHangup(WireLeg leg, long timeMicros) {
         return transition.hasPendingHangup(leg, timeMicros);
     }

@@ -32,6 +32,11 @@ public final class Digits {
         return Math.max(0, leg.getSentDigitCount() + digits.length() - CallReducer.RETAINED_SENT_DIGIT_COUNT);
     }
 
+    /** Returns whether {@code leg} is masked, or was at any time since {@code timeMicros}. */
+    public static boolean wasMaskedSince(WireLeg leg, long timeMicros) {
+        return leg.isMasked() || Math.max(leg.getUnmaskedAtMicros(), leg.getMaskingEndedAtMicros()) >= timeMicros;
+    }
+
     static void sendDigits(CallEditor editor, Command command) {
         WireLeg leg = Calls.requireLeg(editor.getCall(), command.getLegId());
         editor.emitResult(
@@ -218,12 +223,25 @@ public final class Digits {
 
     /** A timeout before {@code end} has not fired if it waited for the signal or timer that ends {@code leg}. */
     static void finishGatherAtHangup(CallEditor editor, WireLeg leg, EndTime end) {
-        long timeoutMicros = getTimeoutMicros(leg.getGather());
+        boolean usesTypingTime = end.micros() < editor.getNowMicros() && mayHaveDelayedKey(editor, leg);
+        long timeoutMicros = usesTypingTime ? getTimeoutMicros(leg.getGather()) : leg.getGatherDeadlineMicros();
         if (!end.estimated() && timeoutMicros < Math.min(end.micros(), editor.getNowMicros())) {
             expireGather(editor, leg);
         } else {
             editor.emitEvent(createClosingEvent(leg, Reason.HANGUP));
         }
+    }
+
+    /** Returns false if only a clock that may be slow dates the last key of {@code leg} before its receipt. */
+    private static boolean mayHaveDelayedKey(CallEditor editor, WireLeg leg) {
+        if (!leg.hasTrunk(Trunks.MANUAL)) {
+            // Format 2 ignores a key's cluster time.
+            return editor.canWriteFormat3();
+        }
+        Gather gather = leg.getGather();
+        long keyMicros =
+                gather.getTypingDeadlineMicros() - TimeUnit.MILLISECONDS.toMicros(gather.getInterDigitTimeoutMs());
+        return leg.hasVerifiedClock() || editor.mayHaveDelayedSignal(leg, keyMicros);
     }
 
     private static EventDraft createClosingEvent(WireLeg leg, Reason reason) {

@@ -44,6 +44,7 @@ public record EndTime(long micros, boolean estimated) {
         String legId = leg.getLegId();
         long deadlineMicros = leg.getGatherDeadlineMicros();
         return Releases.isReleasable(call, leg)
+                && !context.hasPeerWaitExpired(deadlineMicros)
                 && call.getLegs().stream()
                         .anyMatch(peer -> peer.isParty()
                                 && !peer.hasId(legId)

@@ -39,7 +39,7 @@ final class Signals {
         boolean changesGather = afterTimeout || (leg.hasGather() && signal.getType() == Signal.Type.DTMF);
         if (signal.getType() == Signal.Type.HANGUP
                 || (changesGather
-                        && mayFollowRelease(call, leg, signal, inputTime)
+                        && followsReleaseTimer(call, leg, signal, inputTime, context)
                         && canReachOtherTrunks(call, leg, context))) {
             requireEarlierSignals(transition, call, signal.getLegId(), timeMicros);
             expireEarlierTimers(editor, signal.getLegId(), timeMicros, context);
@@ -87,13 +87,25 @@ final class Signals {
                 : occurredAtMicros;
     }
 
-    /** Returns whether {@code signal} must wait for a timer or hangup that may have released {@code leg} before it. */
-    private static boolean mayFollowRelease(WireCall call, WireLeg leg, Signal signal, InputTime inputTime) {
-        long timeMicros = inputTime.resolveMicros(leg);
-        boolean releasable =
-                Releases.isReleasable(call, leg) || CallEngine.isDue(leg.getRingDeadlineMicros(), timeMicros);
-        return CallEngine.isDue(call.getEndDeadlineMicros(), timeMicros)
-                || (releasable && !Digits.dependsOnReceiptTime(leg, signal, inputTime));
+    /**
+     * Returns whether an overdue release must run before {@code signal}. A signal from before the call's end never waits for a
+     * trunk, because a timeout or command would then overtake the leg's next keys.
+     */
+    private static boolean followsReleaseTimer(
+            WireCall call, WireLeg leg, Signal signal, InputTime inputTime, CallContext context) {
+        if (CallEngine.isDue(call.getEndDeadlineMicros(), inputTime.resolveMicros(leg))) {
+            return true;
+        }
+        long timeMicros = CallEngine.resolveSignalMicros(leg, signal, context);
+        if (!CallEngine.hasRingDeadlineBefore(call, timeMicros)
+                || Digits.dependsOnReceiptTime(leg, signal, inputTime)) {
+            return false;
+        }
+        var dryRun = new TransitionBuilder(context);
+        dryRun.setSignalingLegId(signal.getLegId());
+        requireEarlierSignals(dryRun, call, signal.getLegId(), timeMicros);
+        expireEarlierTimers(dryRun.editCall(call), signal.getLegId(), timeMicros, context);
+        return dryRun.build().unconfirmedLegs().isEmpty();
     }
 
     /** A timer waits for an unreachable trunk and a signal does not, so only a hangup may fire it meanwhile. */

@@ -36,6 +36,10 @@ final class TransitionBuilder {
         return context.mayLackSignals(leg, timeMicros);
     }
 
+    boolean mayHaveDelayedSignal(WireLeg leg, long signalMicros) {
+        return context.mayHaveOvertaken(leg, signalMicros, context.getNowMicros());
+    }
+
     boolean hasPendingHangup(WireLeg leg, long timeMicros) {
         return !leg.hasId(signalingLegId) && context.hasPendingHangup(leg, timeMicros);
     }

@@ -74,16 +74,40 @@ class GatherDeadlineTest extends CallFixture {
     }
 
     @ParameterizedTest
-    @CsvSource({"true,0", "false,1"})
-    void delaysOnlyPlainKeyWithoutClusterTimeForPeer(boolean sensitive, int expectedLegCount) {
-        assertThat(listLegsThatKeyWaitsFor(sensitive)).hasSize(expectedLegCount);
+    @CsvSource({"true,false", "false,false", "false,true"})
+    void delaysNoKeyForPeer(boolean sensitive, boolean hasOverdueRingTimer) {
+        assertThat(listLegsThatKeyWaitsFor(sensitive, hasOverdueRingTimer)).isEmpty();
     }
 
-    private List<WireLeg> listLegsThatKeyWaitsFor(boolean sensitive) {
-        String agent = answerLeg(dialAgent(createCaller(), "a1"));
+    @ParameterizedTest
+    @CsvSource({"command", "peer", "max_duration"})
+    void reportsNoInterDigitTimeoutFromSlowClock(String releaseCause) {
+        node.hadOutage = false;
+        String caller = answerLeg(createLeg("'incoming','to':'800','trunk':'manual','max_duration_ms':6000"));
+        String agent = answerLeg(dialAgent(caller, "a1"));
+        String leg = releaseCause.equals("peer") ? agent : caller;
+        sendLegCommand(leg, "'gather','max_digits':9,'inter_digit_timeout_ms':3000");
+        node.advanceTime(5000);
+        sendSignalAt(leg, "'dtmf','digit':'1'", -4000);
+        node.advanceTime(200);
+        switch (releaseCause) {
+            case "command" -> sendLegCommand(caller, "'hangup'");
+            case "peer" -> sendSignalAt(caller, "'hangup'", -100);
+            default -> node.advanceTime(1000);
+        }
+
+        assertThat(node.findValues("gather.finished", "/data/reason")).containsExactly("hangup");
+    }
+
+    private List<WireLeg> listLegsThatKeyWaitsFor(boolean sensitive, boolean hasOverdueRingTimer) {
+        String caller = createCaller();
+        String agent = answerLeg(dialAgent(caller, "a1"));
+        if (hasOverdueRingTimer) {
+            dialLeg(caller, "'to':'1','ring_timeout_ms':4000");
+        }
         sendLegCommand(agent, "'gather','max_digits':1,'sensitive':" + sensitive);
         node.hasUnconfirmedTrunk = true;
-        node.advanceTime(8000);
+        node.advanceClock(8000);
         SignalResult result = node.sendSignal(
                 readCall(agent).get("call_id").asString(),
                 "{'leg_id':'" + agent

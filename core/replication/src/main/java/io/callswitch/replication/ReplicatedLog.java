@@ -55,6 +55,11 @@ public interface ReplicatedLog {
      */
     void transferLeadership(String nodeId);
 
+    /** Returns whether this replica's latest leadership began with a transfer, and not with the loss of a leader. */
+    default boolean wasElectedByTransfer() {
+        return false;
+    }
+
     /**
      * Makes the leader move the group, one change at a time, to these nodes. The goal is replicated with the members.
      * Idempotent, and ignored on a replica that does not lead.

@@ -121,6 +121,55 @@ class UntimedSignalTest {
         assertThat(listGatheredDigits()).containsExactly("", "12");
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {0, 6})
+    void collectsKeysAfterMaskingThatFollowsHandoff(int speechCount) {
+        cluster.moveOwner(0);
+        cluster.runFor(SECOND);
+        sendPeriodicSpeech(speechCount);
+        runCommand(cluster.createCommand(Command.Type.GATHER).setMaxDigits(16).setSensitive(true));
+        startPlainGather();
+        sendKeys(speechCount + 1, "12");
+
+        assertThat(listGatheredDigits()).containsExactly("", "12");
+    }
+
+    @Test
+    void masksKeysFromOutageAfterSecondSensitiveGather() {
+        startSensitiveGather(3);
+        pauseSwitchNodes();
+        runCommand(cluster.createCommand(Command.Type.STOP_GATHER));
+        cluster.runFor(2 * SECOND);
+        runCommand(cluster.createCommand(Command.Type.GATHER).setMaxDigits(16).setSensitive(true));
+        startPlainGather();
+        sendKeys(1, "49");
+
+        assertThat(readSavedInput()).isEqualTo("XX");
+    }
+
+    @Test
+    void closesBacklogDespiteContinuousSpeech() {
+        startSensitiveGather(3);
+        cluster.moveOwner(0);
+        sendPeriodicSpeech(44);
+        startPlainGather();
+        sendKeys(45, "12");
+
+        assertThat(listGatheredDigits()).containsExactly("", "12");
+    }
+
+    @Test
+    @ExpectedFailure(bug = "timers-3", message = "digits of the gathers")
+    void collectsKeysAfterMaskingThatSpansHandoff() {
+        startSensitiveGather(3);
+        cluster.moveOwner(0);
+        startPlainGather();
+        cluster.runFor(3 * SECOND);
+        sendKeys(1, "12");
+
+        assertThat(listGatheredDigits()).as("digits of the gathers").containsExactly("", "12");
+    }
+
     @Test
     void collectsKeyWithOccurredAtAfterOutage() {
         startSensitiveGather(3);
@@ -192,6 +241,13 @@ class UntimedSignalTest {
                         .setText(text)
                         .build())
                 .awaitValue();
+    }
+
+    private void sendPeriodicSpeech(int signalCount) {
+        for (int sequence = 1; sequence <= signalCount; sequence++) {
+            cluster.runFor(SECOND / 2);
+            sendSpeech(sequence, "word");
+        }
     }
 
     private String readSavedInput() {

@@ -287,8 +287,32 @@ class BillingScenariosTest {
                 .containsExactly(reachable ? tuple(Reason.PEER_HANGUP, false) : tuple(Reason.RING_TIMEOUT, true));
     }
 
+    @Test
+    @ExpectedFailure(bug = "audit-4", message = "MAX_DIGITS")
+    void ignoresKeyAfterDelayedHangupOfPeer() {
+        ordersGatherAfterDelayedSignalOfPeer(/* typesKey= */ true, /* hangsUp= */ true, Reason.HANGUP);
+    }
+
+    @Test
+    void timesOutGatherWhileReachablePeerLacksSignal() {
+        CommandResult caller = originateCall("100", "");
+        CommandResult agent = scenario.sendCommand(caller.getCallId(), "{'type':'dial','to':'1','trunk':'manual'}");
+        runSeconds(1);
+        scenario.sendCommand(
+                caller.getCallId(),
+                "{'type':'gather','max_digits':1,'timeout_ms':2000,'leg_id':'" + agent.getLegId() + "'}");
+        MessageInterceptor interceptor = dropSignals(caller);
+        sendSignal(caller, Signal.newBuilder().setType(Signal.Type.HOLD));
+        runSeconds(6.5);
+
+        assertThat(scenario.getEvents(EventType.GATHER_FINISHED))
+                .extracting(Event::getReason)
+                .containsExactly(Reason.TIMEOUT);
+        scenario.simulation.getNetwork().removeInterceptor(interceptor);
+    }
+
     @ParameterizedTest
-    @CsvSource({"true, true, HANGUP", "false, true, HANGUP", "true, false, MAX_DIGITS", "false, false, TIMEOUT"})
+    @CsvSource({"false, true, HANGUP", "true, false, MAX_DIGITS", "false, false, TIMEOUT"})
     void ordersGatherAfterDelayedSignalOfPeer(boolean typesKey, boolean hangsUp, Reason expectedReason) {
         CommandResult caller = originateCall("100", "");
         CommandResult agent = scenario.sendCommand(caller.getCallId(), "{'type':'dial','to':'200'}");

@@ -200,7 +200,7 @@ final class Leaderless implements Role {
             startVote(/* byTransfer= */ false);
         } else {
             node.incrementCounter(byTransfer ? Counter.LEADERSHIP_TRANSFERS : Counter.ELECTIONS);
-            replica.becomeLeader();
+            replica.becomeLeader(byTransfer);
         }
     }
 

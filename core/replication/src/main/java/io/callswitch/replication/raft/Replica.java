@@ -31,6 +31,7 @@ final class Replica implements ReplicatedLog {
     private final Relaying relaying;
 
     private Role role;
+    private boolean electedByTransfer;
 
     Replica(NodeContext node, int groupId, RaftLog log, Runnable membersListener) {
         this.node = node;
@@ -237,7 +238,8 @@ final class Replica implements ReplicatedLog {
                 && log.getMembers().hasMajority(node::isReachable);
     }
 
-    void becomeLeader() {
+    void becomeLeader(boolean byTransfer) {
+        electedByTransfer = byTransfer;
         changeRole(new Leader(this, group, relaying)).start();
     }
 
@@ -364,6 +366,11 @@ final class Replica implements ReplicatedLog {
     @Override
     public void requestSnapshot() {
         compactor.requestSnapshot();
+    }
+
+    @Override
+    public boolean wasElectedByTransfer() {
+        return electedByTransfer;
     }
 
     @Override

@@ -29,6 +29,7 @@ import io.callswitch.shard.state.NewOutcome;
 import io.callswitch.shard.state.ShardState;
 import io.callswitch.shard.state.TransactionId;
 import io.callswitch.shard.state.WireEntry;
+import io.callswitch.shard.trunk.TrunkEndpoint;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
@@ -51,7 +52,7 @@ final class Proposer implements CallContext {
     private final ProposalQueue proposals;
     private final InFlightBudget inFlightBudget = new InFlightBudget();
     private final SignalProgress signalProgress;
-    private final UntimedSignals untimedSignals = new UntimedSignals();
+    private final UntimedSignals untimedSignals;
     private final LegLiveness liveness;
     private final LongArrayList releasedLegKeys = new LongArrayList();
     private final List<TransactionId> finishedTransactions = new ArrayList<>();
@@ -69,6 +70,7 @@ final class Proposer implements CallContext {
     Proposer(SwitchContext node, ReplicatedLog log, ShardState state, long epoch) {
         this.node = node;
         this.log = log;
+        untimedSignals = new UntimedSignals(log.wasElectedByTransfer() ? node.getWallMicros() : 0);
         this.state = state;
         this.epoch = epoch;
         this.proposals = new ProposalQueue(state.getCalls());
@@ -122,6 +124,16 @@ final class Proposer implements CallContext {
 
     SignalProgress getSignalProgress() {
         return signalProgress;
+    }
+
+    void recordSensitiveGather(WireCall call, String legId) {
+        untimedSignals.recordSensitiveGather(call, legId, getNowMicros(), signalProgress.getServingMicros());
+    }
+
+    @Override
+    public boolean hasPeerWaitExpired(long deadlineMicros) {
+        return Math.min(getNowMicros() - deadlineMicros, signalProgress.getServingMicros())
+                >= TrunkEndpoint.REACHABILITY_TIMEOUT_MICROS;
     }
 
     void recordSignalReceipt(WireCall call, Signal signal) {
