@@ -288,6 +288,17 @@ class BackupTest {
     }
 
     @Test
+    void repairsAnUnreadableFileOfAnEarlierRun() {
+        for (int runCount = 0; runCount < 3; runCount++) {
+            traffic.runActions(50);
+            runBackup();
+        }
+        backupDisk.setUnreadable(listEventFiles().getFirst(), 200);
+
+        assertThat(runBackup().endOffset()).isEqualTo(readWholeBackup());
+    }
+
+    @Test
     void refusesTheStateUntilARecoveryHasFinished() {
         runBackup();
         cluster.simulation

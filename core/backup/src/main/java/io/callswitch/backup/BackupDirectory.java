@@ -13,6 +13,7 @@ import io.callswitch.runtime.Disk;
 import io.callswitch.runtime.DiskFile;
 import io.callswitch.runtime.Messages;
 import io.callswitch.runtime.Release;
+import io.callswitch.runtime.UnreadableDataException;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -122,7 +123,7 @@ record BackupDirectory(Disk disk) {
     boolean isIntact(EventFile file) {
         try {
             return toBatch(readLastRecord(file.getName(), EventChunk.parser())).getLastOffset() == file.lastOffset();
-        } catch (BackupException _) {
+        } catch (BackupException | UnreadableDataException _) {
             return false;
         }
     }
