@@ -6,5 +6,7 @@
 - **Fix:** `ReleaseWaits` also checks it at the call's overdue deadline.
 - **Cost:** Such a command takes up to 3 s.
 - **Test:** `ShardKnownIssuesTest.firesRingTimerFromOutageBeforeCommand`
-- **Open:** With no overdue timer, a `hangup` command still overtakes a posted hangup from the outage. That signal gets 409, and the bill is too long with no mark (`savesPostedHangupFromOutageBeforeCommand`, an expected failure).
-  Making every command wait stalled each handoff (changes-3). A new owner would have to know the length of the outage, which was not tried.
+- **Sibling:** With no overdue timer, a `hangup` command overtook a posted hangup from the outage. That signal got 409, and the bill was too long with no mark.
+  Making every command wait stalled each handoff (changes-3). Now only `hangup` waits, and only after an election that was no transfer, or an owner's stall of over 1 s (`savesPostedHangupFromOutageBeforeCommand`).
+  It waits until 3 s after that outage, if the call has an older leg on the trunk `manual`. The legs stay live and billed meanwhile.
+- **Open:** A handoff within those 3 s ends the wait, because the next owner does not know of the outage (`savesPostedHangupFromOutageBeforeCommandDespiteHandoff`, an expected failure). A transfer that releases such a leg does not wait.

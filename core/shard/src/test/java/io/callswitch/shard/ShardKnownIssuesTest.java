@@ -185,7 +185,6 @@ class ShardKnownIssuesTest {
     }
 
     @Test
-    @ExpectedFailure(bug = "records-1", message = "retried hangup")
     void savesPostedHangupFromOutageBeforeCommand() {
         TestCluster.NODE_IDS.forEach(id -> cluster.getNode(id).formats.raiseActiveFormat(3));
         Signal hangup = TestCluster.createSignal(call, 1, Signal.Type.HANGUP).toBuilder()
@@ -196,6 +195,36 @@ class ShardKnownIssuesTest {
         cluster.runFor(SECOND / 2);
 
         assertThat(cluster.sendSignal(hangup).awaitError()).as("retried hangup").isNull();
+        cluster.runFor(SECOND);
+        var bill = cluster.feed.getEvents(EventType.LEG_HANGUP).getFirst().getBill();
+        assertThat(bill.getEndedAtMicros()).isEqualTo(hangup.getOccurredAtMicros());
+    }
+
+    @Test
+    @ExpectedFailure(bug = "records-1", message = "retried hangup")
+    void savesPostedHangupFromOutageBeforeCommandDespiteHandoff() {
+        TestCluster.NODE_IDS.forEach(id -> cluster.getNode(id).formats.raiseActiveFormat(3));
+        Signal hangup = TestCluster.createSignal(call, 1, Signal.Type.HANGUP).toBuilder()
+                .setOccurredAtMicros(cluster.getMachine(GATEWAY).getWallMicros() + SECOND)
+                .build();
+        pauseSwitchNodes();
+        cluster.moveOwner(0);
+        cluster.sendCommand(call.getCallId(), cluster.createCommand(Command.Type.HANGUP));
+        cluster.runFor(SECOND / 2);
+
+        assertThat(cluster.sendSignal(hangup).awaitError()).as("retried hangup").isNull();
+    }
+
+    @Test
+    void runsHangupCommandAtOnceAfterHandoff() {
+        cluster.runFor(5 * SECOND);
+        cluster.moveOwner(0);
+        assertImmediateHangup();
+    }
+
+    @Test
+    void runsHangupCommandAtOnceOnLegCreatedAfterElection() {
+        assertImmediateHangup();
     }
 
     @Test
@@ -314,6 +343,13 @@ class ShardKnownIssuesTest {
         machine.start(TestTrunk::new).knowsLegs = false;
         cluster.runFor(3 * SECOND);
         assertBilledDuration(23 * SECOND);
+    }
+
+    private void assertImmediateHangup() {
+        cluster.runFor(SECOND / 2);
+        long startMicros = cluster.simulation.getNowMicros();
+        runCommand(cluster.createCommand(Command.Type.HANGUP));
+        assertThat(cluster.simulation.getNowMicros() - startMicros).isLessThan(SECOND / 4);
     }
 
     private void pauseSwitchNodes() {

@@ -74,7 +74,7 @@ final class Proposer implements CallContext {
         this.state = state;
         this.epoch = epoch;
         this.proposals = new ProposalQueue(state.getCalls());
-        this.signalProgress = new SignalProgress(node);
+        this.signalProgress = new SignalProgress(node, log.wasElectedByTransfer());
         this.liveness = new LegLiveness(node, state, Generation.ofTerm(epoch).number(), signalProgress);
         this.lastCallNumber = state.getCalls().getLastCallNumber();
         this.recovering = state.getGenerations().isRecovering(epoch);

@@ -95,6 +95,12 @@ final class ReleaseWaits {
                     .filter(leg -> leg.hasTrunk(Trunks.MANUAL) && proposer.mayLackSignals(leg, deadlineMicros));
             legs = Stream.concat(legs.stream(), manualLegs).toList();
         }
+        if (command.getType() == Command.Type.HANGUP) {
+            // A phone's hangup from an outage would be rejected after the release, and its bill would be too long.
+            Stream<WireLeg> retryingLegs =
+                    call.getLegs().stream().filter(proposer.getSignalProgress()::isInRetryPeriod);
+            legs = Stream.concat(legs.stream(), retryingLegs).toList();
+        }
         if (wait != null && wait.requestedAtMicros < firstRunMicros) {
             // The last report cannot cover this command.
             wait.requestedInTick = false;

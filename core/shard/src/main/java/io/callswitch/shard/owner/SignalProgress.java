@@ -20,6 +20,9 @@ final class SignalProgress {
     /** Exceeds the duration of a handoff, during which no request fails. */
     private static final long MIN_OUTAGE_MICROS = 300_000;
 
+    /** A shorter stall of the owner, as for a garbage collection, delays requests without failing them. */
+    private static final long MAX_STALL_MICROS = 1_000_000;
+
     private final SwitchContext node;
     private final Map<String, Long> confirmedThroughMicrosByTrunk = new HashMap<>();
 
@@ -39,16 +42,29 @@ final class SignalProgress {
     /** A manual signal from before this monotonic time has had an uninterrupted retry period, which no later outage repeats. */
     private long retriedThroughMicros = Long.MIN_VALUE;
 
-    SignalProgress(SwitchContext node) {
+    private long lastServingTickMicros;
+
+    /** The monotonic time at which the last failover, or stall of over {@link #MAX_STALL_MICROS}, ended. */
+    private long outageEndMicros;
+
+    SignalProgress(SwitchContext node, boolean followsHandoff) {
         this.node = node;
         lastTickMicros = node.getMonotonicMicros();
         servingSinceMicros = lastTickMicros;
+        lastServingTickMicros = lastTickMicros;
+        outageEndMicros = lastTickMicros - (followsHandoff ? 2 * RETRY_PERIOD_MICROS : 0);
     }
 
     /** Runs once a tick. */
     void checkTimeouts(long nowMicros, boolean serving) {
         if (!serving || wasPaused(nowMicros)) {
             servingSinceMicros = nowMicros;
+        }
+        if (isStalled(nowMicros)) {
+            outageEndMicros = nowMicros;
+        }
+        if (serving) {
+            lastServingTickMicros = nowMicros;
         }
         // A timer that fires before the next tick can stall the owner, so the period counts as complete one tick early.
         long retryStartMicros = nowMicros + node.settings().tickMicros() - RETRY_PERIOD_MICROS;
@@ -132,6 +148,19 @@ final class SignalProgress {
                 Math.max(leg.getLastActivityMicros(), report == null ? 0 : report.timeMicros()),
                 confirmedThroughMicrosByTrunk.getOrDefault(leg.getTrunk(), 0L));
         return confirmedThroughMicros < timeMicros - toleranceMicros;
+    }
+
+    /** Returns whether {@code leg} is on the manual trunk, and existed in an outage whose retry period has not ended. */
+    boolean isInRetryPeriod(WireLeg leg) {
+        long nowMicros = node.actionClock().getMonotonicMicros();
+        long elapsedMicros = isStalled(nowMicros) ? 0 : nowMicros - outageEndMicros;
+        return elapsedMicros < RETRY_PERIOD_MICROS
+                && leg.hasTrunk(Trunks.MANUAL)
+                && node.actionClock().getWallMicros() - leg.getCreatedAtMicros() > elapsedMicros + MIN_OUTAGE_MICROS;
+    }
+
+    private boolean isStalled(long nowMicros) {
+        return nowMicros - lastServingTickMicros > node.settings().tickMicros() + MAX_STALL_MICROS;
     }
 
     private @Nullable LegRecord findNextSignal(WireLeg leg) {
