@@ -14,9 +14,6 @@ public interface ReplicatedLog {
     /** Returns true between {@link StateMachine#onLeadershipAcquired} and {@link StateMachine#onLeadershipLost}. */
     boolean isLeader();
 
-    /** Returns whether this replica won its latest leadership by a transfer from the previous leader. */
-    boolean wasElectedByTransfer();
-
     /** Returns whether this replica leads, is not transferring its leadership and has room for another entry. */
     boolean canPropose();
 

@@ -407,11 +407,6 @@ final class Replica implements ReplicatedLog {
     }
 
     @Override
-    public boolean wasElectedByTransfer() {
-        return electedByTransfer;
-    }
-
-    @Override
     public boolean isIsolated() {
         return role instanceof Leaderless && !log.getMembers().hasMajority(node::isReachable);
     }
