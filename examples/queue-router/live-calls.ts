@@ -5,8 +5,6 @@ export interface LiveCall {
   legs: Pick<Leg, "leg_id" | "agent_id" | "direction" | "role" | "answered_at">[];
   /** The agents who have no entry in `legs` yet: those of an offer, or of a split's target before its first event. */
   reservedAgentIds: string[];
-  /** The agents who are free again, although their offers have an unknown outcome and may still take effect. */
-  undecidedAgentIds?: Set<string>;
 }
 
 export const ROUTING_EVENT_TYPES: CallEvent["type"][] = [
@@ -76,8 +74,8 @@ export class LiveCalls {
     }
   }
 
-  getBusyAgentIds(excludedCall?: LiveCall): Set<string | undefined> {
-    const calls = [...this.callsById.values()].filter((call) => call !== excludedCall);
+  getBusyAgentIds(): Set<string | undefined> {
+    const calls = [...this.callsById.values()];
     return new Set(calls.flatMap((call) => [...call.legs.map((leg) => leg.agent_id), ...call.reservedAgentIds]));
   }
 

@@ -30,7 +30,6 @@ export class QueueRouter {
   }
 
   handleEvent(event: CallEvent): void {
-    if (event.type === "call.split") this.#cancelLateOffers(event.call_id, event.data.targets);
     this.#calls.handleEvent(event);
     const agentId = event.type === "leg.hangup" && event.data.agent_id;
     if (agentId && this.numbersByAgentId.has(agentId)) this.lastBusyMsByAgentId.set(agentId, Date.now());
@@ -83,7 +82,7 @@ export class QueueRouter {
       if (status !== "active" || !leg) return;
       if (!leg.answered_at)
         await this.client.sendCommand(callId, { type: "answer", leg_id: leg.leg_id }, OFFER_OPTIONS);
-      isTransferred = await this.#sendUntilDecided(callId, {
+      await this.#sendUntilDecided(callId, {
         type: "blind_transfer",
         leg_id: leg.leg_id,
         agent_id: agentId,
@@ -91,49 +90,28 @@ export class QueueRouter {
         ring_timeout_ms: RING_TIMEOUT_MS,
         keep_on_failure: true,
       });
-      if (isTransferred) console.log(`Offered ${callId} to ${agentId}`);
-      else (call.undecidedAgentIds ??= new Set()).add(agentId);
+      isTransferred = true;
+      console.log(`Offered ${callId} to ${agentId}`);
     } finally {
       if (!isTransferred) call.reservedAgentIds = [];
     }
   }
 
-  /**
-   * Retries `command` with one request id after an unknown outcome, for as long as the agent's phone may be ringing.
-   * Returns false if the outcome is still unknown then.
-   */
-  async #sendUntilDecided(callId: string, command: Command): Promise<boolean> {
+  /** Retries `command` with one request id after an unknown outcome. It has no deadline, because the agent may have answered. */
+  async #sendUntilDecided(callId: string, command: Command): Promise<unknown> {
     const request_id = generateRequestId();
-    let ringDeadlineMs: number | undefined;
+    let mayHaveTakenEffect = false;
     for (;;) {
       try {
-        await this.client.sendCommand(callId, { ...command, request_id }, OFFER_OPTIONS);
-        return true;
+        return await this.client.sendCommand(callId, { ...command, request_id }, OFFER_OPTIONS);
       } catch (error) {
         if (!isRetryableError(error)) throw error;
-        if (error.outcome === "unknown") ringDeadlineMs ??= Date.now() + RING_TIMEOUT_MS;
-        if (ringDeadlineMs === undefined) throw error;
+        mayHaveTakenEffect ||= error.outcome === "unknown";
+        if (!mayHaveTakenEffect) throw error;
         console.warn(error.message);
-        if (Date.now() >= ringDeadlineMs) return false;
         await setTimeout(RETRY_DELAY_MS);
       }
     }
-  }
-
-  /** An undecided offer can take effect when its call returns, although its agent has another call by then. */
-  #cancelLateOffers(sourceCallId: string, targets: { call_id: string; agent_ids: string[] }[]): void {
-    const source = this.#calls.callsById.get(sourceCallId);
-    for (const agentId of source?.undecidedAgentIds ?? []) {
-      const target = targets.find(({ agent_ids }) => agent_ids.includes(agentId));
-      if (target && this.#calls.getBusyAgentIds(source).has(agentId))
-        void this.#hangUpRingingLeg(target.call_id, agentId).catch(handleRequestError);
-    }
-  }
-
-  async #hangUpRingingLeg(callId: string, agentId: string): Promise<void> {
-    const { legs } = await this.client.getCall(callId, OFFER_OPTIONS);
-    const leg = legs.find(({ agent_id, answered_at }) => agent_id === agentId && !answered_at);
-    if (leg) await this.client.sendCommand(callId, { type: "hangup", leg_id: leg.leg_id }, OFFER_OPTIONS);
   }
 
   async #dequeueCall(callId: string): Promise<void> {

@@ -1,14 +1,7 @@
 import assert from "node:assert/strict";
 import { test, type TestContext } from "node:test";
-import {
-  type Call,
-  type CallEvent,
-  type CallswitchClient,
-  CallswitchError,
-  type Command,
-  type Outcome,
-} from "@callswitch/sdk";
-import { waitUntil } from "@callswitch/testing";
+import { type Call, type CallswitchClient, CallswitchError, type Command, type Outcome } from "@callswitch/sdk";
+import { testExpectedFailure, waitUntil } from "@callswitch/testing";
 import { QueueRouter } from "./queue-router.js";
 
 function createWaitingCall(call_id: string, status: Call["status"] = "active"): Call {
@@ -66,8 +59,11 @@ test("keeps the agent reserved when a refusal follows an unknown outcome", async
   assert.deepEqual(await recordOffers("active", ["unknown", "refused"]), ["c1", "c1", "c1"]);
 });
 
-/** Routes `c1`, which stays offline after a transfer with an unknown outcome, until its agent gets `c2`. Each refusal takes 8 s. */
-async function routePastUndecidedOffer(context: TestContext) {
+/**
+ * Routes `c1` and `c2` to one agent. `c1` stays offline after a transfer with an unknown outcome, and each refusal takes 8 s.
+ * Returns the first four commands, of which the last follows the ring timeout.
+ */
+async function routePastUndecidedOffer(context: TestContext): Promise<string[]> {
   const getRealTimeMs = Date.now.bind(Date);
   let clockOffsetMs = 0;
   context.mock.method(Date, "now", () => getRealTimeMs() + clockOffsetMs);
@@ -95,22 +91,21 @@ async function routePastUndecidedOffer(context: TestContext) {
     router.routeCalls();
     return commands.length === 4;
   });
-  return { router, calls, commands };
+  return commands;
 }
 
-test("frees the agent of an offline call once an undecided offer would have stopped ringing", async (context) => {
-  const { commands } = await routePastUndecidedOffer(context);
-
-  assert.deepEqual(commands, [...Array<string>(3).fill("blind_transfer c1-1"), "blind_transfer c2-1"]);
+test("offers no second call to an agent who may have answered an undecided offer", async (context) => {
+  assert.deepEqual(await routePastUndecidedOffer(context), Array<string>(4).fill("blind_transfer c1-1"));
 });
 
-test("cancels an undecided offer that takes effect while its agent has another call", async (context) => {
-  const { router, calls, commands } = await routePastUndecidedOffer(context);
-  calls.push({ call_id: "c3", legs: [...calls[0]!.legs, { leg_id: "c3-1", agent_id: "a1" }] } as Call);
+// This requires an API that distinguishes a lost transfer from the answered one of the previous test.
+testExpectedFailure(
+  "frees the agent of an offline call once an undecided offer would have stopped ringing",
+  { bug: "streams-5", message: "the agent is still reserved" },
+  async (context) => {
+    const commands = await routePastUndecidedOffer(context);
 
-  const targets = [{ call_id: "c3", agent_ids: ["a1"] }];
-  router.handleEvent({ type: "call.split", call_id: "c1", data: { targets } } as CallEvent);
-
-  await waitUntil("the router has sent another command", () => commands.length > 4);
-  assert.equal(commands[4], "hangup c3-1");
-});
+    const expectedCommands = [...Array<string>(3).fill("blind_transfer c1-1"), "blind_transfer c2-1"];
+    assert.deepEqual(commands, expectedCommands, "the agent is still reserved");
+  },
+);
