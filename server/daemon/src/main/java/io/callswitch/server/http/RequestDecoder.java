@@ -39,8 +39,8 @@ final class RequestDecoder extends HttpRequestDecoder {
     @Override
     protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> messages) throws Exception {
         // RFC 9112 allows empty lines between requests.
-        if (!incomplete && input.forEachByte(ByteProcessor.FIND_NON_CRLF) >= 0) {
-            incomplete = true;
+        if (!incomplete) {
+            incomplete = input.forEachByte(ByteProcessor.FIND_NON_CRLF) >= 0;
             latestRequest = null;
         }
         super.decode(context, input, messages);

@@ -236,6 +236,14 @@ class HttpServerTest {
     }
 
     @Test
+    void sendsTheBodyOfARefusalOfEmptyLinesAfterHead() throws IOException {
+        String input = formatRequest("HEAD /large", "", "") + "\r\n".repeat(20_000);
+        assertThat(readResponse(openSocket(input)))
+                .containsSubsequence("HTTP/1.1 200", "\r\n\r\nHTTP/1.1 413", "\r\n\r\n{")
+                .endsWith("}");
+    }
+
+    @Test
     void servesOtherReadersOfAPublicRouteWhileOneAddressDoesNotRead() throws IOException {
         try (Socket unread = openSocket(formatRequest("GET /large", "", ""))) {
             assertThat(unread.getInputStream().read()).isEqualTo('H');
