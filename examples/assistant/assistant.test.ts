@@ -96,6 +96,26 @@ test("plays the menu once to an answered caller who enters the queue, or whose g
   }
 });
 
+test("starts no second menu for a call that is enqueued during the first", async () => {
+  const caller = await callAssistant();
+  await caller.waitForMenu();
+  await client.sendCommand(caller.callId, { type: "enqueue", queue: "ivr" });
+  await client.sendCommand(caller.callId, { type: "dequeue" });
+  await client.sendCommand(caller.callId, { type: "enqueue", queue: "assistant" });
+  const { offset } = await waitUntil("the return is published", async () =>
+    (await client.getJournal(caller.callId)).find(
+      ({ type, queue }) => type === "call.enqueued" && queue === "assistant",
+    ),
+  );
+  await waitUntil(
+    "the assistant has caught up",
+    async () => (await client.getSubscription("assistant")).acked_offset >= offset,
+  );
+
+  assert.equal((await client.getCall(caller.callId)).playbacks?.length, 1);
+  await client.sendCommand(caller.callId, { type: "hangup" });
+});
+
 test("transfers by a digit that is pressed during the menu", async () => {
   const caller = await callAssistant();
   await caller.waitForMenu();

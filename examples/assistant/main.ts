@@ -115,8 +115,10 @@ function selectCommand(event: CallEvent, leg_id: string, earlierEvents: CallEven
     case "call.enqueued": {
       if (event.type === "call.created" && event.data.reason === "incoming") return { type: "answer", leg_id };
       const leg = findEnteringParty(event);
-      // The end of a running gather plays the menu.
-      if (leg?.answered_at) return leg.gather ? undefined : playMenu;
+      const playbacks = event.type === "call.created" ? event.data.playbacks : event.data.call?.playbacks;
+      // The end of a running gather or playback causes the next command.
+      if (leg?.answered_at)
+        return leg.gather || playbacks?.some((playback) => playback.leg_id === leg_id) ? undefined : playMenu;
       return leg?.direction === "inbound" ? { type: "answer", leg_id } : undefined;
     }
     case "leg.answered":
