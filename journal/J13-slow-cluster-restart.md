@@ -5,3 +5,5 @@
 - **Evidence:** After two SIGKILLs of all nodes at the peak, release 0.2.0 delivered its first events after 10 and 11 s, and lost nothing.
   In one run of 0.3.0 on 32 idle cores, commands returned after 9.7 s.
 - **Conclusion:** The 10 s are a workload's limit, and no guarantee. The time goes to starting and compiling, which a deterministic test cannot show.
+
+A later full-scale run of `cluster-crash` took 10.5 s, so the limit does not always hold. No fix was tried. Only that workload shows it, because the simulation has no time for a JVM's start.
