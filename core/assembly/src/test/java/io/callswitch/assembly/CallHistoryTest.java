@@ -385,6 +385,49 @@ class CallHistoryTest {
     }
 
     @Test
+    @ExpectedFailure(bug = "cursors-2", message = "calls after the first page")
+    void omitsNoExpiredLiveCallThatGetsAnEventBetweenPages() {
+        for (int index = 0; index < 12; index++) {
+            createManualCall();
+        }
+        cluster.simulation.runFor(SECOND);
+        expireEventsThrough(getFeed().getEndOffset());
+        cluster.loseDisks(List.of(GATEWAY_ID));
+        cluster.waitUntilServing();
+        List<String> remainingIds = findCallIds(Map.of()).subList(6, 12);
+        CallPage firstPage = getValue(findPage(createUnfilteredQuery(6)));
+        String cursor = Objects.requireNonNull(firstPage.nextCursor()).formatCursor();
+        assertThat(findCallsAfter(cursor)).map(CallSummary::getCallId).isEqualTo(remainingIds);
+
+        cluster.sendCommand(
+                remainingIds.getLast(),
+                traffic.createCommand(Command.Type.ENQUEUE).setQueue("sales").build());
+        cluster.simulation.runFor(SECOND);
+
+        assertThat(findCallsAfter(cursor).stream().map(CallSummary::getCallId).toList())
+                .as("calls after the first page")
+                .containsExactlyInAnyOrderElementsOf(remainingIds);
+    }
+
+    @Test
+    void refusesNoSearchBecauseOfEventsAfterItsRequest() {
+        runCalls(40);
+        List<Result<Lease<CallPage>>> results = new ArrayList<>();
+
+        // Only four searches run at a time, so events arrive between the others' wait for the index and their start.
+        for (int index = 0; index < 100; index++) {
+            getHistory().findCalls("application-" + index, createUnfilteredQuery(20), results::add);
+        }
+        traffic.runActions(200);
+        cluster.simulation.runUntil(() -> results.size() == 100, 10 * SECOND);
+
+        assertThat(results)
+                .hasSize(100)
+                .filteredOn(Result.Failure.class::isInstance)
+                .isEmpty();
+    }
+
+    @Test
     void continuesInOffsetOrderAfterACursorOfThePreviousRelease() {
         cluster.simulation.getMachine("switch-2").jumpWallClock(-SECOND / 5);
         runCalls(60);

@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 
 /**
  * Searches the retained events by call and by time. A search includes everything that the feed had committed when it was
@@ -61,7 +62,10 @@ public final class CallHistory {
 
     public void findCalls(String application, CallQuery query, Consumer<Result<Lease<CallPage>>> callback) {
         pageQueue.submitQuery(
-                application, query, onRead -> updater.waitForIndex(() -> runPageSearch(query, onRead)), callback);
+                application,
+                query,
+                onRead -> updater.waitForIndex(endOffset -> runPageSearch(query, endOffset, onRead)),
+                callback);
     }
 
     /**
@@ -72,8 +76,8 @@ public final class CallHistory {
         timeQueue.submitQuery(
                 application,
                 timeMicros,
-                onRead -> updater.waitForIndex(
-                        () -> new TimeSearch(core, feed, updater, timeMicros, onRead).searchAfter(0)),
+                onRead -> updater.waitForIndex(endOffset ->
+                        new TimeSearch(core, feed, updater, endOffset.getAsLong(), timeMicros, onRead).searchAfter(0)),
                 result -> callback.accept(
                         switch (result) {
                             case Result.Success<Lease<Long>>(var lease) -> {
@@ -90,9 +94,9 @@ public final class CallHistory {
                         }));
     }
 
-    private void runPageSearch(CallQuery query, Consumer<Result<CallPage>> callback) {
+    private void runPageSearch(CallQuery query, LongSupplier endOffset, Consumer<Result<CallPage>> callback) {
         pageLimiter.submitTask("", onFinished -> {
-            var search = new PageSearch(core, feed, updater, query, callback.andThen(_ -> {
+            var search = new PageSearch(core, feed, updater, endOffset.getAsLong(), query, callback.andThen(_ -> {
                 runningSearches.removeIf(Search::isFinished);
                 onFinished.run();
             }));

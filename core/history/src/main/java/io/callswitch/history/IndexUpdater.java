@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -86,9 +87,20 @@ final class IndexUpdater implements FeedListener {
         return feed.getOffsets().toStored(feed.getFloorOffset());
     }
 
-    /** Runs {@code callback} once the index has reached the current end offset, or after a timeout. */
-    void waitForIndex(Runnable callback) {
-        waiters.add(new Waiter(getEndOffset(), core.getMonotonicMicros() + WAIT_TIMEOUT_MICROS, callback));
+    /**
+     * Runs {@code callback} once the index has reached the current end offset, or after a timeout. Its argument supplies the
+     * offset that a search must cover: the awaited one, or the latest end offset if a recovery or expiry has invalidated that.
+     */
+    void waitForIndex(Consumer<LongSupplier> callback) {
+        long awaitedOffset = getEndOffset();
+        OffsetMap offsets = feed.getOffsets();
+        boolean available = feed.isAvailable();
+        LongSupplier endOffset =
+                () -> available && offsets.equals(feed.getOffsets()) && awaitedOffset >= getFloorOffset()
+                        ? awaitedOffset
+                        : getEndOffset();
+        waiters.add(new Waiter(
+                awaitedOffset, core.getMonotonicMicros() + WAIT_TIMEOUT_MICROS, () -> callback.accept(endOffset)));
         startUpdate();
     }
 

@@ -57,9 +57,10 @@ final class PageSearch extends Search<CallPage> {
             Scheduler core,
             FeedReplica feed,
             IndexUpdater updater,
+            long endOffset,
             CallQuery query,
             Consumer<Result<CallPage>> callback) {
-        super(core, feed, updater, callback);
+        super(core, feed, updater, endOffset, callback);
         this.query = query;
     }
 
@@ -111,7 +112,7 @@ final class PageSearch extends Search<CallPage> {
             return;
         }
         feed.readAllLiveCallsOnce(result ->
-                continueSearch(result, snapshot -> updater.waitForIndex(() -> runScan(scan, snapshot))));
+                continueSearch(result, snapshot -> updater.waitForIndex(_ -> runScan(scan, snapshot))));
     }
 
     private void verifyCandidates(Candidates candidates) {

@@ -23,13 +23,13 @@ abstract class Search<T> {
     private final Consumer<Result<T>> callback;
     private boolean finished;
 
-    Search(Scheduler core, FeedReplica feed, IndexUpdater updater, Consumer<Result<T>> callback) {
+    Search(Scheduler core, FeedReplica feed, IndexUpdater updater, long endOffset, Consumer<Result<T>> callback) {
         this.core = core;
         this.feed = feed;
         this.updater = updater;
         this.callback = callback;
         offsets = feed.getOffsets();
-        endOffset = updater.getEndOffset();
+        this.endOffset = endOffset;
     }
 
     /** Runs {@code reader} on the worker. */

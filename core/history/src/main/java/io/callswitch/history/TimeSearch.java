@@ -19,8 +19,13 @@ final class TimeSearch extends Search<Long> {
     private final long timeMicros;
 
     TimeSearch(
-            Scheduler core, FeedReplica feed, IndexUpdater updater, long timeMicros, Consumer<Result<Long>> callback) {
-        super(core, feed, updater, callback);
+            Scheduler core,
+            FeedReplica feed,
+            IndexUpdater updater,
+            long endOffset,
+            long timeMicros,
+            Consumer<Result<Long>> callback) {
+        super(core, feed, updater, endOffset, callback);
         this.timeMicros = timeMicros;
     }
 
