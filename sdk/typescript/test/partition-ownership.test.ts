@@ -3,7 +3,7 @@ import type { ServerResponse } from "node:http";
 import type { AddressInfo } from "node:net";
 import { test } from "node:test";
 import { setTimeout } from "node:timers/promises";
-import { testExpectedFailure, waitUntil } from "@callswitch/testing";
+import { waitUntil } from "@callswitch/testing";
 import { type CallEvent, type CallswitchClient, consumeWithTickets, type SubscriptionOptions } from "../src/index.js";
 import { Latch } from "./support/latch.js";
 import { formatMessages, sendJson, sendProblem, startMockNode, startStream } from "./support/mock-node.js";
@@ -283,36 +283,28 @@ test("resumes at the cursor if its own acknowledgment has moved that past its re
   assert.deepEqual(offsets, [1, 4]);
 });
 
-testExpectedFailure(
-  "resumes at the cursor again after a lost ready message",
-  { bug: "cursors-1", message: "consumer_superseded" },
-  async (context) => {
-    let consumerEpoch = 0;
-    let connectionCount = 0;
-    const { client } = await startMockNode(context, (response, request) => {
-      if (request.body?.consumer_epoch === consumerEpoch) return sendJson(response);
-      if (request.body) return sendProblem(response, 409, "consumer_superseded", "rejected");
-      if (request.url.searchParams.has("after_offset"))
-        return sendProblem(response, 409, "cursor_conflict", "rejected");
-      consumerEpoch = Number(request.url.searchParams.get("attempt"));
-      if (++connectionCount === 2) return response.writeHead(200, { "content-type": "text/event-stream" }).end();
-      startStream(response, request);
-      return connectionCount === 1 ? response.end(formatEvents(0, 1)) : response.write(formatEvents(3, 4));
-    });
-    const lastEvent = new Latch();
-    const offsets: number[] = [];
+test("resumes at the cursor again after a lost ready message", async (context) => {
+  let consumerEpoch = 0;
+  let connectionCount = 0;
+  const { client } = await startMockNode(context, (response, request) => {
+    if (request.body?.consumer_epoch === consumerEpoch) return sendJson(response);
+    if (request.body) return sendProblem(response, 409, "consumer_superseded", "rejected");
+    if (request.url.searchParams.has("after_offset")) return sendProblem(response, 409, "cursor_conflict", "rejected");
+    consumerEpoch = Number(request.url.searchParams.get("attempt"));
+    if (++connectionCount === 2) return response.writeHead(200, { "content-type": "text/event-stream" }).end();
+    startStream(response, request);
+    return connectionCount === 1 ? response.end(formatEvents(0, 1)) : response.write(formatEvents(3, 4));
+  });
+  const lastEvent = new Latch();
+  const offsets: number[] = [];
 
-    const consumer = startConsumer(
-      client,
-      "serial",
-      ({ offset }) => offsets.push(offset) === 2 && lastEvent.release(),
-      { standby: false },
-    );
-    await Promise.race([consumer.done, lastEvent.released]);
+  const consumer = startConsumer(client, "serial", ({ offset }) => offsets.push(offset) === 2 && lastEvent.release(), {
+    standby: false,
+  });
+  await Promise.race([consumer.done, lastEvent.released]);
 
-    assert.deepEqual(offsets, [1, 4]);
-  },
-);
+  assert.deepEqual(offsets, [1, 4]);
+});
 
 test("does not resume at the cursor of a recreated subscription", async (context) => {
   // Like a gateway of 0.2.0, this node ignores the resumed epoch.

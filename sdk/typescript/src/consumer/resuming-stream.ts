@@ -81,6 +81,8 @@ export class ResumingStream {
   #hasValidatedOffset = false;
   /** Whether the cursor is known to be above `receivedOffset`. */
   #resumesAtCursor = false;
+  /** An epoch is verified only once, because the next attempt can replace it and lose its `ready` message. */
+  #hasVerifiedEpoch = false;
   /** Whether a gateway has refused a request with `movable` since the last `ready` message. */
   #omitsMovable = false;
   /** Whether a gateway has refused a request with `resume_epoch` since the last `ready` message. */
@@ -151,7 +153,10 @@ export class ResumingStream {
         this.sink.verifyEpoch
       ) {
         // A gateway of 0.2.0 ignores the resumed epoch, so the cursor may be that of a recreated subscription.
-        failure = await this.sink.verifyEpoch(stopSignal).catch((error) => convertFailure(url, error));
+        failure = this.#hasVerifiedEpoch
+          ? undefined
+          : await this.sink.verifyEpoch(stopSignal).catch((error) => convertFailure(url, error));
+        this.#hasVerifiedEpoch = !failure;
         this.#resumesAtCursor = !failure;
         if (!failure || stopSignal.aborted) continue;
       }
@@ -264,6 +269,7 @@ export class ResumingStream {
         offset = Math.max(offset ?? 0, message.scanned_offset);
       } else if (message.type === "ready") {
         this.#consumerEpoch = message.consumer_epoch;
+        this.#hasVerifiedEpoch = false;
         this.#failureCount = 0;
         this.assignment.instance.hasConnected = true;
         this.#omitsMovable = false;

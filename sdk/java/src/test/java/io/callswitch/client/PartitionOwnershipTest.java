@@ -53,6 +53,31 @@ class PartitionOwnershipTest extends ScriptedCluster {
     }
 
     @Test
+    void resumesAtTheCursorAgainAfterALostReadyMessage() throws Exception {
+        var consumer = builder.ackInterval(NO_PERIODIC_ACKS).start(this::recordEvent);
+        handleFirstEvent(consumer).disconnect();
+        takeStreamRequest().respondWithProblem(409, "cursor_conflict", "rejected");
+
+        takeStreamRequest().disconnect();
+
+        waitUntil(() -> {
+            while (!first.listWaitingRequests().isEmpty()) {
+                Exchange request = first.takeRequest();
+                if (request.getLine().endsWith("/acks")) {
+                    refuseAck(request);
+                } else if (request.request().uri().contains("after_offset")) {
+                    request.respondWithProblem(409, "cursor_conflict", "rejected");
+                } else {
+                    request.startStream(9, 3).sendMessages(formatEvent(4));
+                    return true;
+                }
+            }
+            return false;
+        });
+        confirmAcksUntil(() -> consumer.getProcessedOffset() == 4);
+    }
+
+    @Test
     void doesNotResumeAtTheCursorOfARecreatedSubscription() throws Exception {
         var consumer = builder.ackInterval(NO_PERIODIC_ACKS).start(this::recordEvent);
         handleFirstEvent(consumer).disconnect();

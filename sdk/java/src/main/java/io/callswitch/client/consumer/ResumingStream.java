@@ -59,6 +59,10 @@ final class ResumingStream implements MessageConnection.Listener {
     private boolean closed;
     private boolean validatingOffset;
     private boolean resumesAtCursor;
+
+    /** An epoch is verified only once, because the next attempt can replace it and lose its {@code ready} message. */
+    private boolean hasVerifiedEpoch;
+
     private boolean omitsMovable;
     private int validationTimeoutCount;
     private boolean reading = true;
@@ -336,6 +340,10 @@ final class ResumingStream implements MessageConnection.Listener {
 
     /** A gateway of 0.2.0 ignores the resumed epoch, so the cursor of {@code conflict} may be that of a recreated subscription. */
     private void connectIfEpochIsCurrent(CallswitchException conflict) {
+        if (hasVerifiedEpoch) {
+            setTimer(0, this::connect);
+            return;
+        }
         long expectedAttemptCount = attemptCount;
         var unused = sink.verifyEpoch()
                 .whenCompleteAsync(
@@ -344,6 +352,7 @@ final class ResumingStream implements MessageConnection.Listener {
                                 return;
                             }
                             if (error == null) {
+                                hasVerifiedEpoch = true;
                                 connect();
                             } else {
                                 onFailure(
@@ -408,6 +417,7 @@ final class ResumingStream implements MessageConnection.Listener {
 
     private void handleReady(JsonNode message) {
         ready = true;
+        hasVerifiedEpoch = false;
         validatingOffset = false;
         resumesAtCursor = false;
         omitsMovable = false;
