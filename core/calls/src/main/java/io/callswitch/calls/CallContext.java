@@ -45,11 +45,6 @@ public interface CallContext {
         return false;
     }
 
-    /** Returns whether events and states may have the fields of format 3. */
-    default boolean canWriteFormat3() {
-        return false;
-    }
-
     long getEpoch();
 
     /** Returns the owner's node id. */

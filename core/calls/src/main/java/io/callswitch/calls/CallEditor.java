@@ -43,10 +43,6 @@ final class CallEditor {
         return transition.getNowMicros();
     }
 
-    boolean canWriteFormat3() {
-        return transition.canWriteFormat3();
-    }
-
     boolean mayLackSignals(WireLeg leg, long timeMicros) {
         return transition.mayLackSignals(leg, timeMicros);
     }
@@ -70,7 +66,7 @@ final class CallEditor {
 
     /** Returns whether a party that was last known to be live at {@code liveMicros} makes a figure through {@code timeMicros} an estimate. */
     boolean isUnconfirmedThrough(long liveMicros, long timeMicros) {
-        return canWriteFormat3() && liveMicros < Math.min(timeMicros, getNowMicros()) - EndTime.MAX_UNCONFIRMED_MICROS;
+        return liveMicros < Math.min(timeMicros, getNowMicros()) - EndTime.MAX_UNCONFIRMED_MICROS;
     }
 
     /** Returns the time after which the figures of this action are estimates. */
@@ -88,8 +84,7 @@ final class CallEditor {
 
     /** Returns whether the end of a recording or wait at {@code endMicros}, or now if that is 0, is an estimate. */
     boolean isEndEstimated(long endMicros) {
-        return (canWriteFormat3() && getReleaseCause().estimated())
-                || isEstimatedThrough(endMicros == 0 ? getNowMicros() : endMicros);
+        return getReleaseCause().estimated() || isEstimatedThrough(endMicros == 0 ? getNowMicros() : endMicros);
     }
 
     /** Returns the time of what causes the following releases: by default now, and never after the call's expiry. */

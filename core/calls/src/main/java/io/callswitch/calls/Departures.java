@@ -9,8 +9,7 @@ final class Departures {
 
     /** Returns whether the call's state keeps {@code end}. An end that was moved to the set-up of {@code leg} shows no other leg's presence. */
     static boolean isRecorded(CallEditor editor, WireLeg leg, EndTime end, Reason reason) {
-        return editor.canWriteFormat3()
-                && reason != Reason.PEER_HANGUP
+        return reason != Reason.PEER_HANGUP
                 && leg.isParty()
                 && editor.getCall().getLegs().size() > 1
                 && end.micros() > leg.getLastSetUpMicros();

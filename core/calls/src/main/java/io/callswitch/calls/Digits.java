@@ -60,9 +60,8 @@ public final class Digits {
                 .setMaxDigits(command.getMaxDigits())
                 .setTerminator(command.getTerminator())
                 .setSensitive(command.getSensitive())
-                .setStartedAtMicros(editor.canWriteFormat3() ? editor.getNowMicros() : 0)
-                .setEarlierKeysApplied(
-                        editor.canWriteFormat3() && hasAppliedEarlierKeys(editor, leg, command.getSensitive()))
+                .setStartedAtMicros(editor.getNowMicros())
+                .setEarlierKeysApplied(hasAppliedEarlierKeys(editor, leg, command.getSensitive()))
                 .setInterDigitTimeoutMs(command.getInterDigitTimeoutMs())
                 .setDeadlineMicros(editor.getNowMicros() + TimeUnit.MILLISECONDS.toMicros(timeoutMillis))
                 .build();
@@ -235,8 +234,7 @@ public final class Digits {
     /** Returns false if only a clock that may be slow dates the last key of {@code leg} before its receipt. */
     private static boolean mayHaveDelayedKey(CallEditor editor, WireLeg leg) {
         if (!leg.hasTrunk(Trunks.MANUAL)) {
-            // Format 2 ignores a key's cluster time.
-            return editor.canWriteFormat3();
+            return true;
         }
         Gather gather = leg.getGather();
         long keyMicros =

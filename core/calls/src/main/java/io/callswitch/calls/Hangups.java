@@ -56,7 +56,7 @@ final class Hangups {
                         ending,
                         estimated,
                         Departures.isRecorded(editor, leg, ending.time(), reason),
-                        /* recordsRelease= */ released && editor.canWriteFormat3(),
+                        /* recordsRelease= */ released,
                         QueueStays.isEstimatedAfterHangup(editor, leg, ending.time())))
                 .setReason(reason);
     }

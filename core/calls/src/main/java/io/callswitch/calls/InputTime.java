@@ -17,15 +17,11 @@ record InputTime(long occurredAtMicros, long clusterMicros, long receivedAtMicro
         long nowMicros = context.getNowMicros();
         long maskingEndMicros = findOvertakingMaskingEnd(leg, signal, context);
         if (maskingEndMicros != 0) {
-            // The event must have the earlier time, so that its reducer counts no key. Format 2 has only occurred_at.
-            return context.canWriteFormat3()
-                    ? new InputTime(occurredAtMicros, maskingEndMicros - 1, nowMicros)
-                    : new InputTime(SignalTime.toTrunkMicros(leg, maskingEndMicros - 1), 0, nowMicros);
+            // The event must have the earlier time, so that its reducer counts no key.
+            return new InputTime(occurredAtMicros, maskingEndMicros - 1, nowMicros);
         }
         long clusterMicros = signal.getClusterTimeMicros();
-        boolean usable = context.canWriteFormat3()
-                && clusterMicros > 0
-                && clusterMicros <= nowMicros + SignalTime.MAX_CLOCK_SKEW_MICROS;
+        boolean usable = clusterMicros > 0 && clusterMicros <= nowMicros + SignalTime.MAX_CLOCK_SKEW_MICROS;
         return new InputTime(occurredAtMicros, usable ? Math.min(clusterMicros, nowMicros) : 0, nowMicros);
     }
 

@@ -158,8 +158,8 @@ final class Joins {
         return target.setReleasePolicy(supervisedSource == null ? newPolicy : supervisedSource.getReleasePolicy())
                 .setCaller(caller.equals(from) ? "" : caller)
                 .setFromCustomer(callerSide.isFromCustomer())
-                .setSupervised(transition.canWriteFormat3() && !conferenceId.isEmpty() && !partyConference)
-                .setConnectedThroughMicros(transition.canWriteFormat3() ? nowMicros : 0)
+                .setSupervised(!conferenceId.isEmpty() && !partyConference)
+                .setConnectedThroughMicros(nowMicros)
                 .toCall(CallIds.parseCallNumber(targetId));
     }
 

@@ -48,36 +48,35 @@ final class LateSignals {
     private static long getLastChangeMicros(WireLeg leg, Signal signal, CallContext context) {
         return switch (signal.getType()) {
             case ANSWER -> leg.getAnsweredAtMicros();
-            case HOLD, UNHOLD ->
-                Math.max(getEarliestHoldMicros(leg, context.canWriteFormat3()), Holds.getLastChangeMicros(leg));
+            case HOLD, UNHOLD -> Math.max(getEarliestHoldMicros(leg), Holds.getLastChangeMicros(leg));
             default -> 0;
         };
     }
 
     /**
      * Returns the time from which the phone of {@code leg} may have been answered. The state lacks an answer signal that raced with
-     * an {@code answer} command, and before format 3 every one that the command overtook.
+     * an {@code answer} command.
      */
-    private static long getEarliestHoldMicros(WireLeg leg, boolean canWriteFormat3) {
-        return canWriteFormat3 ? leg.getAnsweredAtMicros() - SignalTime.MAX_CLOCK_SKEW_MICROS : 0;
+    private static long getEarliestHoldMicros(WireLeg leg) {
+        return leg.getAnsweredAtMicros() - SignalTime.MAX_CLOCK_SKEW_MICROS;
     }
 
     /** Consumes the number of a signal for which {@link #isOvertaken} holds. */
     static void applySignal(CallEditor editor, WireLeg leg, Signal signal, long timeMicros) {
         boolean answer = signal.getType() == Signal.Type.ANSWER;
-        boolean canWriteFormat3 = editor.canWriteFormat3();
+
         editor.skipSignal(leg, signal.getSignalSequence(), changes -> {
-            if (answer && canWriteFormat3) {
+            if (answer) {
                 changes.setSignaledAnswerMicros(timeMicros);
-            } else if (answer || timeMicros < getEarliestHoldMicros(leg, canWriteFormat3)) {
+            } else if (timeMicros < getEarliestHoldMicros(leg)) {
                 return;
             } else if (!Holds.precedesRetainedHolds(leg, timeMicros)) {
                 Holds.insertChange(leg, signal.getType() == Signal.Type.HOLD, timeMicros, changes);
-            } else if (canWriteFormat3) {
+            } else {
                 changes.markHoldsIncomplete();
             }
         });
-        if (answer && canWriteFormat3) {
+        if (answer) {
             shortenWait(editor, leg.getLegId(), timeMicros);
         }
     }

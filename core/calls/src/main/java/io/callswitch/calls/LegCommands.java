@@ -37,9 +37,7 @@ final class LegCommands {
         call.setAddresses(command.getFrom(), command.getTo())
                 .setQueue(command.getQueue())
                 .setEndDeadlineMicros(computeDeadline(nowMicros, command.getMaxDurationMs()))
-                .setFromCustomer(transition.canWriteFormat3()
-                        && leg.isInbound()
-                        && command.getAgentId().isEmpty());
+                .setFromCustomer(leg.isInbound() && command.getAgentId().isEmpty());
         var event = createLegEvent(EventType.CALL_CREATED, leg.legId())
                 .setReason(leg.isInbound() ? Reason.INCOMING : Reason.ORIGINATE);
         transition

@@ -66,14 +66,14 @@ final class Signals {
                 .setSignal(expectedSequence, inputTime.occurredAtMicros(), signal.getUserData()));
         if (signal.getType() == Signal.Type.HANGUP) {
             Hangups.completeHangup(editor, List.of(leg), Reason.HANGUP);
-        } else if (precedesCommand && context.canWriteFormat3()) {
+        } else if (precedesCommand) {
             editor.markHoldsIncomplete(signal.getLegId());
-        } else if (signal.getType() == Signal.Type.ANSWER && context.canWriteFormat3()) {
+        } else if (signal.getType() == Signal.Type.ANSWER) {
             LateSignals.shortenWait(editor, signal.getLegId(), timeMicros);
         } else if (signal.getType() == Signal.Type.DTMF && Digits.isCounted(leg, inputTime)) {
             Digits.finishGatherIfComplete(editor, signal.getLegId(), signal.getDigit(), inputTime);
         }
-        if (context.canWriteFormat3() && LateSignals.verifiesClock(leg, signal, context.getNowMicros())) {
+        if (LateSignals.verifiesClock(leg, signal, context.getNowMicros())) {
             editor.markClockVerified(signal.getLegId());
         }
         return new SignalResult.Applied(transition.build());

@@ -48,7 +48,7 @@ final class Splits {
             moved.setFrom(leg.getPhoneNumber())
                     .setTo(moved.getLegs(0).getTo())
                     .clearCaller()
-                    .setFromCustomer(transition.canWriteFormat3());
+                    .setFromCustomer(true);
         } else if (Customers.isCustomer(leg)) {
             moved.setCaller(leg.getPhoneNumber());
         }
@@ -127,7 +127,7 @@ final class Splits {
                 .setCaller(source.getCaller())
                 .setFromCustomer(source.getFromCustomer())
                 .setQueue(source.getQueue())
-                .setConnectedThroughMicros(transition.canWriteFormat3() ? transition.getNowMicros() : 0)
+                .setConnectedThroughMicros(transition.getNowMicros())
                 .setEndDeadlineMicros(source.getEndDeadlineMicros());
         for (Playback playback : source.getPlaybacksList()) {
             if (legs.stream().anyMatch(leg -> leg.getLegId().equals(playback.getLegId()))) {

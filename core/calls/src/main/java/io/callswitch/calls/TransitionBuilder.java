@@ -28,10 +28,6 @@ final class TransitionBuilder {
         return context.getNowMicros();
     }
 
-    boolean canWriteFormat3() {
-        return context.canWriteFormat3();
-    }
-
     boolean mayLackSignals(WireLeg leg, long timeMicros) {
         return context.mayLackSignals(leg, timeMicros);
     }

@@ -54,11 +54,6 @@ final class InMemorySwitch implements CallContext {
     }
 
     @Override
-    public boolean canWriteFormat3() {
-        return true;
-    }
-
-    @Override
     public boolean mayLackSignals(WireLeg leg, long timeMicros) {
         return hasUnconfirmedTrunk;
     }

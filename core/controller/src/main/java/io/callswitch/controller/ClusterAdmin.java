@@ -100,7 +100,7 @@ public final class ClusterAdmin {
         collector.collectReports(reports -> changeTopology(
                 topology -> {
                     Topology result = TopologyChanges.putNode(topology, node);
-                    if (formats.canWriteFormat3() && Topologies.findMember(topology, node.getId()) == null) {
+                    if (Topologies.findMember(topology, node.getId()) == null) {
                         result = TopologyChanges.setJoining(result, node.getId(), true);
                     }
                     if (SwitchMajority.isOnline(topology, reports::containsKey)

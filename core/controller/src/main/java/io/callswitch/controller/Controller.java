@@ -304,9 +304,7 @@ public final class Controller implements ClusterView {
     }
 
     private void requestState(String receiverId) {
-        if (environment.network().getFormats().canWriteFormat3()) {
-            sendMessage(receiverId, ControllerMessage.newBuilder().setStateQuery(true));
-        }
+        sendMessage(receiverId, ControllerMessage.newBuilder().setStateQuery(true));
     }
 
     private void sendReport(String receiverId, NodeReport.Builder report) {

@@ -251,8 +251,7 @@ public final class FeedReplica implements Feed {
 
     /** Captures the {@code FeedSnapshot} at the end offset. Any thread may encode it. */
     public Supplier<ByteString> captureSnapshot() {
-        return machine.getState()
-                .captureSnapshot(environment.network().getFormats().canWriteFormat3());
+        return machine.getState().captureSnapshot();
     }
 
     /** Estimates the time of the last expired event from its age, for an {@link ExpiredTime} that is not complete. */
@@ -297,8 +296,7 @@ public final class FeedReplica implements Feed {
     private void updateStatus() {
         ReplicatedLog log = machine.getLog();
         if (log != null) {
-            space.onTick(
-                    log, !isAvailable() && environment.network().getFormats().canWriteFormat3());
+            space.onTick(log, !isAvailable());
             if (log.isIsolated()) {
                 availability.reset();
             }

@@ -7,7 +7,6 @@ import io.callswitch.feed.proto.FeedSnapshot;
 import io.callswitch.feed.proto.Operation;
 import io.callswitch.feed.proto.OperationBatch;
 import io.callswitch.feed.proto.RecoveryStep;
-import io.callswitch.feed.proto.SequencerState.ShardPosition;
 import io.callswitch.feed.proto.SubscriptionState;
 import io.callswitch.feed.recovery.OffsetMap;
 import io.callswitch.feed.recovery.TermHistory;
@@ -67,7 +66,7 @@ final class FeedState {
         return snapshot;
     }
 
-    Supplier<ByteString> captureSnapshot(boolean writesFormat3) {
+    Supplier<ByteString> captureSnapshot() {
         var builder = FeedSnapshot.newBuilder()
                 .setFormatVersion(FORMAT_VERSION)
                 .setEndOffset(endOffset)
@@ -75,11 +74,7 @@ final class FeedState {
                 .setSequencer(sequencer.captureState())
                 .setOffsetHistory(offsets.history())
                 .addAllTimeSamples(timeline.getSamples());
-        if (writesFormat3) {
-            terms.writeState(builder);
-        } else {
-            builder.getSequencerBuilder().getShardsBuilderList().forEach(ShardPosition.Builder::clearLastTerm);
-        }
+        terms.writeState(builder);
         subscriptionTable.writeState(builder);
         batchCountsByNode.forEach((nodeId, count) -> builder.addBatchCounts(
                 FeedSnapshot.BatchCount.newBuilder().setNodeId(nodeId).setCount(count)));

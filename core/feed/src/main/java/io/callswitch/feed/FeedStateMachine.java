@@ -187,7 +187,7 @@ final class FeedStateMachine implements StateMachine {
         capturedOffset = state.getOffsets().toStored(state.getEndOffset());
         capturedMicros = environment.scheduler().getMonotonicMicros();
         store.syncThrough(capturedOffset);
-        return state.captureSnapshot(environment.network().getFormats().canWriteFormat3());
+        return state.captureSnapshot();
     }
 
     @Override

@@ -156,11 +156,9 @@ final class ForwardedSubscriptions implements Subscriptions {
                 consumer,
                 environment.nodeId(),
                 state.get().getSubscriptionTable().getConsumerEpoch(key));
-        if (environment.network().getFormats().canWriteFormat3()) {
-            Operations.setCondition(connect, condition)
-                    .setResumedEpoch(consumer.resumedEpoch())
-                    .setAdmitsHolder(true);
-        }
+        Operations.setCondition(connect, condition)
+                .setResumedEpoch(consumer.resumedEpoch())
+                .setAdmitsHolder(true);
         submitUnlessCancelled(createOperation(key).setConnect(connect).build(), isClosed, callback);
     }
 
@@ -180,10 +178,7 @@ final class ForwardedSubscriptions implements Subscriptions {
 
     @Override
     public void reportSilentConnection(Subscription partition) {
-        var report = environment.network().getFormats().canWriteFormat3()
-                ? Operations.createSilenceReport(partition)
-                : Operations.createReport(partition.consumerEpoch(), null);
-        submit(createOperation(partition.key()).setReport(report), _ -> {});
+        submit(createOperation(partition.key()).setReport(Operations.createSilenceReport(partition)), _ -> {});
     }
 
     @Override
@@ -231,10 +226,8 @@ final class ForwardedSubscriptions implements Subscriptions {
                 .setThroughOffset(throughOffset)
                 .setWallMicros(environment.scheduler().getWallMicros())
                 .setMaxTableBytes(MAX_TABLE_BYTES)
-                .setMaxAckedOffsets(settings.maxAckedOffsets());
-        if (environment.network().getFormats().canWriteFormat3()) {
-            acknowledgment.setUnmatchedEventCount(unmatchedEventCount);
-        }
+                .setMaxAckedOffsets(settings.maxAckedOffsets())
+                .setUnmatchedEventCount(unmatchedEventCount);
         long[] sortedOffsets = offsets.toLongArray();
         Arrays.sort(sortedOffsets);
         for (long offset : sortedOffsets) {

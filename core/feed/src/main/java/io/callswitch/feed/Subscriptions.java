@@ -62,7 +62,7 @@ public interface Subscriptions {
      * Takes a partition under a new epoch. Fails with {@code UNAVAILABLE}, which the client may retry, if another
      * connection took it after the epoch that this replica knows now, or the same instance made a later attempt.
      *
-     * @param condition ignored before format 3
+     *
      * @param isClosed evaluated on the core thread just before the operation is sent; true drops it
      */
     void connect(
@@ -82,7 +82,7 @@ public interface Subscriptions {
             @Nullable ConnectionStatus status,
             Consumer<Result<Subscription>> callback);
 
-    /** Ends the connection of {@code partition}. In format 3, a balanced consumer keeps it if it has acknowledged since that view. */
+    /** Ends the connection of {@code partition}. A balanced consumer keeps it if it has acknowledged since that view. */
     void reportSilentConnection(Subscription partition);
 
     /** Makes {@code instanceId} the successor of a partition's consumer, if that evens out the instances' partition counts. */
@@ -94,7 +94,7 @@ public interface Subscriptions {
      * filtered-out offsets. Fails with {@code CONSUMER_SUPERSEDED} under another epoch, with {@code INVALID_REQUEST}
      * above the end, and with {@code OVERLOADED} past {@link FeedSettings#maxAckedOffsets}.
      *
-     * @param unmatchedEventCount the number of consecutive events through {@code throughOffset} that are known not to match; ignored before format 3
+     * @param unmatchedEventCount the number of consecutive events through {@code throughOffset} that are known not to match
      */
     void acknowledge(
             SubscriptionKey key,

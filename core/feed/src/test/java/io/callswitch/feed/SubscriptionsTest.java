@@ -68,7 +68,6 @@ class SubscriptionsTest {
 
     /** The leader pauses while it times a silence of the consumer's gateway, which lasts half the session timeout. */
     private void assertConnectionSurvivesLeaderPause(boolean balanced) {
-        activateFormat3();
         cluster.awaitValue(learner.put());
         var consumer = new ConsumerIdentity("first", 1, "", /* standby= */ true, balanced);
         long epoch = cluster.awaitValue(learner.connect(consumer)).consumerEpoch();
@@ -92,12 +91,10 @@ class SubscriptionsTest {
     }
 
     @Test
-    void replicatesTheCountOfUnmatchedEventsOnlyInFormat3() {
+    void replicatesTheCountOfUnmatchedEvents() {
         long epoch = voter.openConnection();
         cluster.publishRandomActions(20);
-        assertThat(acknowledgeUnmatchedEvents(epoch, 4, 2)).isZero();
 
-        activateFormat3();
         assertThat(acknowledgeUnmatchedEvents(epoch, 6, 2)).isEqualTo(2);
         assertThat(acknowledgeUnmatchedEvents(epoch, 9, 3)).isEqualTo(5);
         assertThat(acknowledgeUnmatchedEvents(epoch, 8, 8)).isEqualTo(5);
@@ -112,7 +109,6 @@ class SubscriptionsTest {
 
     @Test
     void refusesToResumeAConnectionOfADeletedSubscription() {
-        activateFormat3();
         cluster.awaitValue(voter.put());
         long epoch = cluster.awaitValue(voter.connect("first", 1)).consumerEpoch();
         cluster.awaitValue(voter.delete());
@@ -401,7 +397,6 @@ class SubscriptionsTest {
 
     @Test
     void acceptsTheReconnectOfAnInstanceThatTookTheSubscriptionAgainAfterASeek() {
-        activateFormat3();
         cluster.awaitValue(voter.put());
         cluster.awaitValue(voter.connect("a", 1));
         cluster.awaitValue(voter.seek(0));
@@ -413,7 +408,6 @@ class SubscriptionsTest {
 
     @Test
     void endsTheConnectionsOfAReachableGatewayWithAFullDisk() {
-        activateFormat3();
         learner.openConnection();
         var disk = cluster.getMachine(learner.nodeId()).getDisk();
         disk.setTotalBytes(800_000);
@@ -428,7 +422,6 @@ class SubscriptionsTest {
 
     @Test
     void refusesAConnectAboveItsMaxCursorWithNoEffect() {
-        activateFormat3();
         cluster.publishRandomActions(10);
         long epoch = voter.openConnection();
         cluster.awaitValue(voter.acknowledge(epoch, 2));
@@ -442,17 +435,6 @@ class SubscriptionsTest {
                                 callback)))
                 .isEqualTo(ErrorCode.CURSOR_CONFLICT);
         assertThat(cluster.awaitValue(voter.get()).consumerEpoch()).isEqualTo(epoch);
-    }
-
-    private void activateFormat3() {
-        for (String nodeId : cluster.nodes.getNodeIds()) {
-            cluster.getMachine(nodeId)
-                    .getProcess()
-                    .getEnvironment()
-                    .network()
-                    .getFormats()
-                    .raiseActiveFormat(3);
-        }
     }
 
     private SubscriptionClient createClient(String application, String name) {

@@ -13,7 +13,6 @@ import io.callswitch.runtime.Environment;
 import io.callswitch.runtime.Scheduler;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 
@@ -32,7 +31,7 @@ public final class CallHistory {
 
     private final Scheduler core;
     private final FeedReplica feed;
-    private final BooleanSupplier format3Active;
+
     private final IndexUpdater updater;
     private final QueryQueue<CallPage> pageQueue;
     private final QueryQueue<Long> timeQueue;
@@ -42,7 +41,7 @@ public final class CallHistory {
     public CallHistory(Environment environment, FeedReplica feed, CallQueries queries, FeedSettings settings) {
         this.feed = feed;
         core = environment.scheduler();
-        format3Active = environment.network().getFormats()::canWriteFormat3;
+
         updater = new IndexUpdater(
                 environment,
                 feed,
@@ -101,7 +100,7 @@ public final class CallHistory {
                 onFinished.run();
             }));
             runningSearches.add(search);
-            search.start(format3Active.getAsBoolean());
+            search.start();
         });
     }
 }

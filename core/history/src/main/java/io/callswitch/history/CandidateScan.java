@@ -43,7 +43,7 @@ final class CandidateScan {
         this.query = query;
         this.cursor = cursor;
         this.maxCallCount = maxCallCount;
-        startOffset = cursor.hasTime() ? Long.MAX_VALUE : cursor.startOffset();
+        startOffset = Long.MAX_VALUE;
     }
 
     /** If {@code overdue}, the scan ends as soon as it can lower the cursor. */
@@ -52,10 +52,10 @@ final class CandidateScan {
         startOffset = Math.min(startOffset, index.getLastOffset());
         scanRuns(runs, index.getFloorOffset());
         CallPosition unvisited = startOffset == 0 ? null : findMaxUnvisitedPosition(runs);
-        if (unvisited != null && cursor.hasTime() && !(overdue && unvisited.timeMicros() < cursor.timeMicros())) {
+        if (unvisited != null && !(overdue && unvisited.timeMicros() < cursor.timeMicros())) {
             return Pending.NEEDS_STEP;
         }
-        if (cursor.hasTime() && !query.hasTimeRange()) {
+        if (!query.hasTimeRange()) {
             index.getLiveCalls().listExpiredCalls(index.getFloorOffset()).forEach(this::visitExpiredCall);
             // A call that the index lacks has the time 0.
             if (!index.getLiveCalls().isComplete() && unvisited == null && getMinTimeMicros() <= 0) {
@@ -74,14 +74,13 @@ final class CandidateScan {
                 startOffset = condition.applyAsLong(startOffset);
             }
             if (startOffset == previousOffset) {
-                var position = new CallPosition(
-                        cursor.hasTime() ? findStartMicros(runs) : CallPosition.OFFSET_ORDER, startOffset);
+                var position = new CallPosition(findStartMicros(runs), startOffset);
                 if (isSelectable(position)
                         && (startOffset > floorOffset
                                 || !listEvents(runs, startOffset, floorOffset).isEmpty())) {
                     selectCall(position, null);
                 }
-                startOffset = !cursor.hasTime() && isFull() ? 0 : startOffset - 1;
+                startOffset = startOffset - 1;
             }
         }
     }
@@ -115,7 +114,7 @@ final class CandidateScan {
 
     /** Returns an exclusive bound. */
     private long getEndTimeMicros() {
-        return cursor.hasTime() && cursor.timeMicros() < query.toMicros() ? cursor.timeMicros() + 1 : query.toMicros();
+        return cursor.timeMicros() < query.toMicros() ? cursor.timeMicros() + 1 : query.toMicros();
     }
 
     private CallPosition findMaxUnvisitedPosition(List<IndexRun> runs) {
@@ -123,7 +122,7 @@ final class CandidateScan {
         for (IndexRun run : runs) {
             maxMicros = Math.max(maxMicros, run.findMaxTime(getEndTimeMicros(), startOffset));
         }
-        return new CallPosition(cursor.hasTime() ? maxMicros : CallPosition.OFFSET_ORDER, startOffset);
+        return new CallPosition(maxMicros, startOffset);
     }
 
     private Outcome collectCandidates(HistoryIndex index, @Nullable CallPosition unvisited) {

@@ -64,13 +64,9 @@ final class PageSearch extends Search<CallPage> {
         this.query = query;
     }
 
-    /** Unless {@code timeCursorsSupported} by all gateways, a first page sorts by offset. */
-    void start(boolean timeCursorsSupported) {
+    void start() {
         deadlineMicros = core.getMonotonicMicros() + MAX_DURATION_MICROS;
-        findCandidates(
-                timeCursorsSupported || !query.cursor().equals(CallQuery.FIRST_PAGE)
-                        ? query.cursor()
-                        : new CallPosition(CallPosition.OFFSET_ORDER, Long.MAX_VALUE));
+        findCandidates(query.cursor());
     }
 
     /** Returns the size of the events that are read and not yet decoded. */

@@ -49,14 +49,20 @@ public final class PeerFormats {
         return Math.max(activeFormat, localRelease.minFormat());
     }
 
-    /** Returns whether this process may send and propose the additions of format 3. */
-    public boolean canWriteFormat3() {
-        return getWriteFormat() >= 3;
+    /** Returns whether this process may send and propose the additions of format 4. */
+    public boolean canWriteFormat4() {
+        return getWriteFormat() >= 4;
     }
 
-    /** Takes a committed active format, and disconnects the peers that lack it. */
+    /**
+     * Takes a committed active format, and disconnects the peers that lack it. A format below the local release's range was
+     * stored before a full stop. It counts as the first of that range, which is what this process writes.
+     */
     public void raiseActiveFormat(int format) {
-        activeFormat = Math.max(activeFormat, format);
+        if (format == UNKNOWN_FORMAT) {
+            return;
+        }
+        activeFormat = Math.max(getWriteFormat(), format);
         List<String> outdatedPeerIds = connectedPeers.entrySet().stream()
                 .filter(peer -> peer.getValue().maxFormat() < activeFormat)
                 .map(Map.Entry::getKey)

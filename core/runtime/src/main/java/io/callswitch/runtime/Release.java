@@ -5,16 +5,11 @@ package io.callswitch.runtime;
  * that passes between processes: messages, log entries, snapshots and copied segments.
  */
 public record Release(String version, int minFormat, int maxFormat) {
-    public static final String CURRENT_VERSION = "0.3.0";
-    public static final Release CURRENT = new Release(CURRENT_VERSION, 2, 3);
+    public static final String CURRENT_VERSION = "0.4.0";
+    public static final Release CURRENT = new Release(CURRENT_VERSION, 3, 4);
 
     public boolean supportsFormat(int format) {
         return minFormat <= format && format <= maxFormat;
-    }
-
-    /** Returns the range of a trunk of this release. Format 3 changes nothing that a trunk sends or receives. */
-    public Release toTrunkRelease() {
-        return maxFormat == 2 ? new Release(version, minFormat, 3) : this;
     }
 
     @Override

@@ -6,11 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.callswitch.protocol.ErrorCode;
 import io.callswitch.protocol.proto.Command;
 import io.callswitch.protocol.proto.CommandResult;
-import io.callswitch.shard.proto.ShardSnapshot;
-import io.callswitch.shard.proto.StoredCall;
-import io.callswitch.shard.proto.StoredInheritance;
 import io.callswitch.testing.ExpectedFailure;
-import java.io.IOException;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -30,7 +26,6 @@ class AncestorIdTest {
     @ParameterizedTest
     @ValueSource(ints = {0, 3})
     void returnsEveryOutcomeOfBothSourcesAfterFurtherJoinsAndRestart(int otherShard) {
-        activateFormat3();
         CommandResult first = cluster.createCallIn(0);
         CommandResult second = cluster.createCallIn(otherShard);
         var firstUpdates = createUpdates(500);
@@ -50,7 +45,6 @@ class AncestorIdTest {
 
     @Test
     void returnsOutcomesFromEndedSuccessor() {
-        activateFormat3();
         CommandResult source = cluster.createCallIn(3);
         var updates = createUpdates(300);
         var results = runCommands(source.getCallId(), updates);
@@ -63,7 +57,6 @@ class AncestorIdTest {
 
     @Test
     void returnsOutcomesThatLongLivedConferenceHasExpired() {
-        activateFormat3();
         String conferenceId = joinCalls(cluster.createCallIn(0).getCallId(), cluster.createCallIn(3))
                 .getConferenceId();
         var updates = createUpdates(6000);
@@ -86,7 +79,6 @@ class AncestorIdTest {
     }
 
     private void assertNoRepeatAfterExpiry(boolean closesCall) {
-        activateFormat3();
         String conferenceId = joinCalls(cluster.createCallIn(0).getCallId(), cluster.createCallIn(3))
                 .getConferenceId();
         var updates = createUpdates(6000);
@@ -110,7 +102,6 @@ class AncestorIdTest {
 
     @Test
     void runsNoUncheckedIdUntilOmittedAncestorExpires() {
-        activateFormat3();
         CommandResult source = cluster.createCallIn(3);
         var updates = createUpdates(17_000);
         runCommands(source.getCallId(), updates);
@@ -132,7 +123,6 @@ class AncestorIdTest {
     @Test
     @ExpectedFailure(bug = "cluster-4", message = "effects of the dial")
     void repeatsNoCommandOfOverflowedConferenceAfterOnePartyMoves() {
-        activateFormat3();
         CommandResult party = cluster.createCallIn(0);
         String firstId = joinCalls(cluster.createCallIn(0).getCallId(), party).getConferenceId();
         var dial = cluster.createCommand(Command.Type.DIAL).setTo("200");
@@ -154,7 +144,6 @@ class AncestorIdTest {
     @ParameterizedTest
     @ValueSource(ints = {0, 3})
     void repeatsNoCommandOfOverflowedConferenceInAnotherConference(int secondShard) {
-        activateFormat3();
         String firstId = joinCalls(cluster.createCallIn(0).getCallId(), cluster.createCallIn(0))
                 .getConferenceId();
         var dial = cluster.createCommand(Command.Type.DIAL).setTo("200");
@@ -175,25 +164,6 @@ class AncestorIdTest {
         assertThat(cluster.sendCommand(merged.getCallId(), hangup).awaitError()).isEqualTo(ErrorCode.REQUEST_EXPIRED);
         cluster.sendCommand(secondId, cluster.createCommand(Command.Type.HANGUP))
                 .awaitValue();
-    }
-
-    @Test
-    void storesNoAncestorIdsInFormat2() throws IOException {
-        joinCalls(
-                cluster.createCallIn(0).getCallId(),
-                joinCalls(cluster.createCallIn(3).getCallId(), cluster.createCallIn(3)));
-
-        for (var encoded : ShardSnapshot.parseFrom(
-                        cluster.getOwnerState(0).captureSnapshot().get())
-                .getCallsList()) {
-            assertThat(StoredInheritance.parseFrom(StoredCall.parseFrom(encoded).getInheritance())
-                            .getAncestorIds())
-                    .isEmpty();
-        }
-    }
-
-    private void activateFormat3() {
-        TestCluster.NODE_IDS.forEach(id -> cluster.getNode(id).formats.raiseActiveFormat(3));
     }
 
     private List<Command.Builder> createUpdates(int count) {

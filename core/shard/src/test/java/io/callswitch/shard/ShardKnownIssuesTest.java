@@ -45,7 +45,6 @@ class ShardKnownIssuesTest {
 
     @Test
     void rejectsPostedSignalThatReleaseOvertook() {
-        TestCluster.NODE_IDS.forEach(id -> cluster.getNode(id).formats.raiseActiveFormat(3));
         Signal.Builder digit = TestCluster.createSignal(call, 1, Signal.Type.DTMF).toBuilder()
                 .setDigit("1")
                 .setOccurredAtMicros(cluster.getMachine(GATEWAY).getWallMicros());
@@ -85,7 +84,6 @@ class ShardKnownIssuesTest {
 
     @Test
     void savesOrRejectsPostedSignalFromLastSecondBeforeRelease() {
-        TestCluster.NODE_IDS.forEach(id -> cluster.getNode(id).formats.raiseActiveFormat(3));
         cluster.runFor(5 * SECOND);
         Signal digit = TestCluster.createSignal(call, 1, Signal.Type.DTMF).toBuilder()
                 .setDigit("1")
@@ -186,7 +184,6 @@ class ShardKnownIssuesTest {
 
     @Test
     void savesPostedHangupFromOutageBeforeCommand() {
-        TestCluster.NODE_IDS.forEach(id -> cluster.getNode(id).formats.raiseActiveFormat(3));
         Signal hangup = TestCluster.createSignal(call, 1, Signal.Type.HANGUP).toBuilder()
                 .setOccurredAtMicros(cluster.getMachine(GATEWAY).getWallMicros() + SECOND)
                 .build();
@@ -203,7 +200,6 @@ class ShardKnownIssuesTest {
     @Test
     @ExpectedFailure(bug = "records-1", message = "retried hangup")
     void savesPostedHangupFromOutageBeforeCommandDespiteHandoff() {
-        TestCluster.NODE_IDS.forEach(id -> cluster.getNode(id).formats.raiseActiveFormat(3));
         Signal hangup = TestCluster.createSignal(call, 1, Signal.Type.HANGUP).toBuilder()
                 .setOccurredAtMicros(cluster.getMachine(GATEWAY).getWallMicros() + SECOND)
                 .build();

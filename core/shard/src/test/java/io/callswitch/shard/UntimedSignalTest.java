@@ -27,10 +27,9 @@ class UntimedSignalTest {
         cluster.verifyConvergence();
     }
 
-    @ParameterizedTest
-    @ValueSource(ints = {2, 3})
-    void masksInputThatStopGatherOvertookAfterOutage(int format) {
-        startSensitiveGather(format);
+    @Test
+    void masksInputThatStopGatherOvertookAfterOutage() {
+        startSensitiveGather();
         pauseSwitchNodes();
         startPlainGather();
         cluster.runFor(8 * SECOND);
@@ -45,7 +44,7 @@ class UntimedSignalTest {
 
     @Test
     void masksInputAfterHandoffThatFollowsOutage() {
-        startSensitiveGather(3);
+        startSensitiveGather();
         pauseSwitchNodes();
         startPlainGather();
         cluster.moveOwner(0);
@@ -57,7 +56,7 @@ class UntimedSignalTest {
 
     @Test
     void masksBacklogThatOutlastsRetryPeriod() {
-        startSensitiveGather(3);
+        startSensitiveGather();
         pauseSwitchNodes();
         startPlainGather();
         cluster.runFor(8 * SECOND);
@@ -71,7 +70,7 @@ class UntimedSignalTest {
 
     @Test
     void masksKeysUpToOneThatWasRefusedDuringMasking() {
-        startSensitiveGather(3);
+        startSensitiveGather();
         assertThat(cluster.sendSignal(createKey(2, '9').build()).awaitError()).isEqualTo(ErrorCode.UNAVAILABLE);
         startPlainGather();
         cluster.runFor(5 * SECOND);
@@ -85,7 +84,7 @@ class UntimedSignalTest {
 
     @Test
     void masksRetriedSpeechButNoKeyAfterTerminator() {
-        startSensitiveGather(3);
+        startSensitiveGather();
         pauseSwitchNodes();
         sendKeys(1, "4#");
         sendSpeech(3, "4111");
@@ -110,7 +109,7 @@ class UntimedSignalTest {
     @ParameterizedTest
     @ValueSource(strings = {"", "1"})
     void collectsKeysAfterHandoffThatCannotHaveDelayedThem(String earlierKeys) {
-        startSensitiveGather(3);
+        startSensitiveGather();
         startPlainGather();
         sendKeys(1, earlierKeys);
         cluster.runFor(earlierKeys.isEmpty() ? 4 * SECOND : 0);
@@ -136,7 +135,7 @@ class UntimedSignalTest {
 
     @Test
     void masksKeysFromOutageAfterSecondSensitiveGather() {
-        startSensitiveGather(3);
+        startSensitiveGather();
         pauseSwitchNodes();
         runCommand(cluster.createCommand(Command.Type.STOP_GATHER));
         cluster.runFor(2 * SECOND);
@@ -149,7 +148,7 @@ class UntimedSignalTest {
 
     @Test
     void closesBacklogDespiteContinuousSpeech() {
-        startSensitiveGather(3);
+        startSensitiveGather();
         cluster.moveOwner(0);
         sendPeriodicSpeech(44);
         startPlainGather();
@@ -161,7 +160,7 @@ class UntimedSignalTest {
     @Test
     @ExpectedFailure(bug = "timers-3", message = "digits of the gathers")
     void collectsKeysAfterMaskingThatSpansHandoff() {
-        startSensitiveGather(3);
+        startSensitiveGather();
         cluster.moveOwner(0);
         startPlainGather();
         cluster.runFor(3 * SECOND);
@@ -172,7 +171,7 @@ class UntimedSignalTest {
 
     @Test
     void collectsKeyWithOccurredAtAfterOutage() {
-        startSensitiveGather(3);
+        startSensitiveGather();
         pauseSwitchNodes();
         startPlainGather();
         sendKeys(1, "4");
@@ -187,7 +186,7 @@ class UntimedSignalTest {
     @Test
     @ExpectedFailure(bug = "records-5", message = "delayed key")
     void masksKeyWhoseDelayTheOwnerCannotObserve() {
-        startSensitiveGather(3);
+        startSensitiveGather();
         Signal key = createKey(1, '4').build();
         startPlainGather();
         cluster.runFor(2 * SECOND);
@@ -196,8 +195,7 @@ class UntimedSignalTest {
         assertThat(readSavedInput()).as("delayed key").isEqualTo("X");
     }
 
-    private void startSensitiveGather(int format) {
-        TestCluster.NODE_IDS.forEach(id -> cluster.getNode(id).formats.raiseActiveFormat(format));
+    private void startSensitiveGather() {
         runCommand(cluster.createCommand(Command.Type.GATHER)
                 .setMaxDigits(16)
                 .setTerminator("#")

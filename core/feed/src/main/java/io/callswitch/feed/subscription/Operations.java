@@ -40,14 +40,12 @@ public final class Operations {
                         .setBalanced(consumer.balanced()));
     }
 
-    /** Requires format 3. */
     public static Operation.Connect.Builder setCondition(
             Operation.Connect.Builder connect, ConnectCondition condition) {
         condition.lastAckMicros().ifPresent(connect::setLastAckMicros);
         return connect.setMaxAckedOffset(condition.maxCursor());
     }
 
-    /** Requires format 3. */
     public static Operation.Report.Builder createSilenceReport(Subscription partition) {
         var report = createReport(partition.consumerEpoch(), null);
         ConnectionState connection = partition.holder().connection();

@@ -195,9 +195,7 @@ final class JoinParticipant {
         private void sendPrepared(WireCall source) {
             ByteString inheritance = source.isActive()
                     ? state.getInheritedOutcomes()
-                            .exportInheritance(
-                                    state.getCalls().getCall(source.getNumber()),
-                                    node.formats().canWriteFormat3())
+                            .exportInheritance(state.getCalls().getCall(source.getNumber()))
                     : ByteString.EMPTY;
             node.joins()
                     .sendToNode(

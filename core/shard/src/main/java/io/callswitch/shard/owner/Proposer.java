@@ -98,11 +98,6 @@ final class Proposer implements CallContext {
     }
 
     @Override
-    public boolean canWriteFormat3() {
-        return node.formats().canWriteFormat3();
-    }
-
-    @Override
     public boolean mayLackSignals(WireLeg leg, long timeMicros) {
         return signalProgress.mayLackSignals(leg, timeMicros);
     }
@@ -326,9 +321,7 @@ final class Proposer implements CallContext {
 
     /** Every call that {@code transition} changes must be of this shard. */
     void proposeEntry(Transition transition, @Nullable NewOutcome outcome, @Nullable JoinStep joinStep) {
-        boolean passesAncestorIds = outcome != null
-                && transition.changes().size() > 1
-                && node.formats().canWriteFormat3();
+        boolean passesAncestorIds = outcome != null && transition.changes().size() > 1;
         proposeEntry(
                 transition,
                 outcome,

@@ -72,12 +72,12 @@ public final class InheritedOutcomes {
     }
 
     /** Returns the encoded inheritance that {@code source} passes to a successor in another shard. */
-    public ByteString exportInheritance(CallRecord source, boolean passesAncestorIds) {
+    public ByteString exportInheritance(CallRecord source) {
         var droppedIds = new DroppedIds();
         return new Inheritance(
                         collectLatest(source, droppedIds),
                         droppedIds,
-                        AncestorIds.mergeAll(listAbsorbedAncestorIds(source, passesAncestorIds), clock))
+                        AncestorIds.mergeAll(listAbsorbedAncestorIds(source, true), clock))
                 .encodeInheritance();
     }
 

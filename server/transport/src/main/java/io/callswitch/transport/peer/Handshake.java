@@ -2,7 +2,6 @@ package io.callswitch.transport.peer;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
-import io.callswitch.protocol.Trunks;
 import io.callswitch.runtime.PeerFormats;
 import io.callswitch.runtime.Release;
 import io.callswitch.transport.Hmac;
@@ -26,9 +25,6 @@ import org.jspecify.annotations.Nullable;
 final class Handshake {
     static final int PROTOCOL_VERSION = 2;
     static final int MAX_FRAME_BYTES = 1024;
-
-    /** The only release whose hello names none. */
-    private static final Release FIRST_RELEASE = new Release("0.1.0", 1, 1);
 
     private final PeerCredentials credentials;
     private final @Nullable String dialedId;
@@ -63,10 +59,7 @@ final class Handshake {
 
     Release getRemoteRelease() {
         PeerHello hello = getRemoteHello();
-        Release release = hello.getReleaseVersion().isEmpty()
-                ? FIRST_RELEASE
-                : new Release(hello.getReleaseVersion(), hello.getMinFormat(), hello.getMaxFormat());
-        return Trunks.isTrunk(hello.getPeerId()) ? release.toTrunkRelease() : release;
+        return new Release(hello.getReleaseVersion(), hello.getMinFormat(), hello.getMaxFormat());
     }
 
     void start(Consumer<MessageLite> output) {

@@ -143,22 +143,17 @@ class PeerNetworkTest {
     }
 
     @Test
-    void servesATrunkOfFormat2WhileFormat3IsActive() {
+    void refusesFormat2AlsoIfTheStoredStateNamesIt() {
         var oldRelease = new Release("0.2.0", 2, 2);
         Peer node = startPeer("a");
-        Peer connectedTrunk = startPeer("trunk:t", oldRelease);
-        connectedTrunk.connectTo(node);
+        node.scheduler.runAndWait(() -> node.network.getFormats().raiseActiveFormat(2));
 
-        node.scheduler.runAndWait(() -> node.network.getFormats().raiseActiveFormat(3));
-        assertThat(node.isWritable("trunk:t")).isTrue();
-
-        Peer returningTrunk = startPeer("trunk:u", oldRelease);
-        returningTrunk.connectTo(node);
-        returningTrunk.sendText("a", TRUNK, "signal");
-        await().until(() -> node.messages.contains("trunk:u:signal"));
-
-        startPeer("b", oldRelease).dial(node);
-        node.waitForRefusal("b", oldRelease);
+        for (String peerId : List.of("trunk:t", "b")) {
+            startPeer(peerId, oldRelease).dial(node);
+            node.waitForRefusal(peerId, oldRelease);
+        }
+        startPeer("c").connectTo(node);
+        startPeer("trunk:u", new Release("0.3.0", 2, 3)).connectTo(node);
     }
 
     @Test
