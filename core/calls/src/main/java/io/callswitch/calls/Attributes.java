@@ -49,7 +49,7 @@ public final class Attributes {
     }
 
     /** The same check for the attributes of {@code call}. */
-    static void requireWithinLimit(WireCall call, ErrorCode errorCode) {
+    public static void requireWithinLimit(WireCall call, ErrorCode errorCode) {
         if (call.getAttributeBytes() * MAX_ESCAPE_BYTES >= CallLimits.MAX_ATTRIBUTE_BYTES) {
             requireWithinLimit(call.decodeState().getAttributesList(), errorCode);
         }

@@ -1,5 +1,11 @@
 package io.callswitch.calls;
 
+import io.callswitch.calls.encoding.CallPatch;
+import io.callswitch.calls.encoding.CallWriter;
+import io.callswitch.calls.encoding.EventDraft;
+import io.callswitch.calls.encoding.EventPayload;
+import io.callswitch.calls.encoding.LegPatch;
+import io.callswitch.calls.hangup.EndTime;
 import io.callswitch.protocol.proto.Command;
 import io.callswitch.protocol.proto.CommandResult;
 import io.callswitch.protocol.proto.Event.Reason;
@@ -12,7 +18,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Appends one action's events to one call. The state changes only through {@link CallReducer}. */
-final class CallEditor {
+public final class CallEditor {
     private static final int INITIAL_PATCH_BYTES = 48;
 
     private final TransitionBuilder transition;
@@ -35,42 +41,42 @@ final class CallEditor {
         this.agentIds = call.getAgentIds();
     }
 
-    WireCall getCall() {
+    public WireCall getCall() {
         return call;
     }
 
-    long getNowMicros() {
+    public long getNowMicros() {
         return transition.getNowMicros();
     }
 
-    boolean mayLackSignals(WireLeg leg, long timeMicros) {
+    public boolean mayLackSignals(WireLeg leg, long timeMicros) {
         return transition.mayLackSignals(leg, timeMicros);
     }
 
-    boolean mayHaveDelayedSignal(WireLeg leg, long signalMicros) {
+    public boolean mayHaveDelayedSignal(WireLeg leg, long signalMicros) {
         return transition.mayHaveDelayedSignal(leg, signalMicros);
     }
 
-    boolean hasPendingHangup(WireLeg leg, long timeMicros) {
+    public boolean hasPendingHangup(WireLeg leg, long timeMicros) {
         return transition.hasPendingHangup(leg, timeMicros);
     }
 
-    void requireSignals(WireLeg leg, long timeMicros) {
+    public void requireSignals(WireLeg leg, long timeMicros) {
         transition.requireSignals(leg, timeMicros);
     }
 
     /** Returns whether a figure through {@code timeMicros} is an estimate, because a party may have answered or hung up before it. */
-    boolean isEstimatedThrough(long timeMicros) {
+    public boolean isEstimatedThrough(long timeMicros) {
         return isUnconfirmedThrough(getPartiesLiveMicros(), timeMicros);
     }
 
     /** Returns whether a party that was last known to be live at {@code liveMicros} makes a figure through {@code timeMicros} an estimate. */
-    boolean isUnconfirmedThrough(long liveMicros, long timeMicros) {
+    public boolean isUnconfirmedThrough(long liveMicros, long timeMicros) {
         return liveMicros < Math.min(timeMicros, getNowMicros()) - EndTime.MAX_UNCONFIRMED_MICROS;
     }
 
     /** Returns the time after which the figures of this action are estimates. */
-    long getPartiesLiveMicros() {
+    public long getPartiesLiveMicros() {
         if (partiesLiveMicros == 0) {
             partiesLiveMicros = transition.getPartiesLiveMicros(initialCall);
         }
@@ -78,48 +84,47 @@ final class CallEditor {
     }
 
     /** Makes the following figures of this action estimates if they extend beyond {@code liveMicros}. */
-    void limitPartiesLiveMicros(long liveMicros) {
+    public void limitPartiesLiveMicros(long liveMicros) {
         partiesLiveMicros = Math.min(getPartiesLiveMicros(), liveMicros);
     }
 
     /** Returns whether the end of a recording or wait at {@code endMicros}, or now if that is 0, is an estimate. */
-    boolean isEndEstimated(long endMicros) {
+    public boolean isEndEstimated(long endMicros) {
         return getReleaseCause().estimated() || isEstimatedThrough(endMicros == 0 ? getNowMicros() : endMicros);
     }
 
     /** Returns the time of what causes the following releases: by default now, and never after the call's expiry. */
-    EndTime getReleaseCause() {
+    public EndTime getReleaseCause() {
         EndTime cause = releaseCause == null ? new EndTime(getNowMicros(), false) : releaseCause;
         return new EndTime(Calls.selectEarlierDeadline(cause.micros(), call.getEndDeadlineMicros()), cause.estimated());
     }
 
-    void setReleaseCause(EndTime cause) {
+    public void setReleaseCause(EndTime cause) {
         releaseCause = cause;
     }
 
     /** Returns when the leg of the queue stay ended, if it did in this action. */
-    @Nullable
-    EndTime getStayEnd() {
+    public @Nullable EndTime getStayEnd() {
         return stayEnd;
     }
 
-    void setStayEnd(EndTime end) {
+    public void setStayEnd(EndTime end) {
         stayEnd = end;
     }
 
     /** Returns when the bill of a released leg ends. A trunk's progress says nothing about entries that a recovery lost. */
-    EndTime resolveEnd(WireLeg leg, Reason reason) {
+    public EndTime resolveEnd(WireLeg leg, Reason reason) {
         EndTime cause = getReleaseCause();
         return (reason == Reason.DATA_LOSS ? cause : transition.confirmEnd(leg, cause, reason)).clampToSetUp(leg);
     }
 
     /** Returns a unique id for what the next event starts. {@code prefix} names its kind. */
-    String formatNextEventId(char prefix) {
+    public String formatNextEventId(char prefix) {
         return prefix + call.getCallId().substring(1) + "-" + (call.getSequence() + 1);
     }
 
     /** Lists {@code agentId}, unless it is empty, on the following events. Returns whether it is new. */
-    boolean addAgent(String agentId) {
+    public boolean addAgent(String agentId) {
         if (agentId.isEmpty() || agentIds.contains(agentId)) {
             return false;
         }
@@ -128,7 +133,7 @@ final class CallEditor {
     }
 
     /** Encodes the event and applies it. A call's first event gets the state as its payload. */
-    void emitEvent(EventDraft draft) {
+    public void emitEvent(EventDraft draft) {
         long sequence = call.getSequence() + 1;
         WireCall initialState = sequence == 1 ? CallWriter.copyWithFirstSequence(call) : null;
         if (initialState != null) {
@@ -142,30 +147,30 @@ final class CallEditor {
     }
 
     /** Emits the result event of {@code command}, and returns the response for further fields. */
-    CommandResult.Builder emitResult(Command command, EventDraft event) {
+    public CommandResult.Builder emitResult(Command command, EventDraft event) {
         emitEvent(event.setCommand(command.getRequestId(), command.getUserData()));
         return transition.getResult().setCallId(call.getCallId()).setSequence(call.getSequence());
     }
 
     /** Consumes the number of a signal that has no event. {@code correction} may change only fields that no read shows. */
-    void skipSignal(WireLeg leg, long signalSequence, Consumer<LegPatch> correction) {
+    public void skipSignal(WireLeg leg, long signalSequence, Consumer<LegPatch> correction) {
         call = CallReducer.skipSignal(call, leg, signalSequence, correction, patch);
     }
 
     /** Makes the bill of {@code legId} an estimate. No read shows that, so no event describes it. */
-    void markHoldsIncomplete(String legId) {
+    public void markHoldsIncomplete(String legId) {
         WireLeg leg = Calls.requireLeg(call, legId);
         skipSignal(leg, leg.getLastSignalSequence(), LegPatch::markHoldsIncomplete);
     }
 
     /** Makes an early time in a later signal of {@code legId} count as a delay. No read shows that, so no event describes it. */
-    void markClockVerified(String legId) {
+    public void markClockVerified(String legId) {
         WireLeg leg = Calls.requireLeg(call, legId);
         skipSignal(leg, leg.getLastSignalSequence(), LegPatch::markClockVerified);
     }
 
     /** {@code stay} may differ from the call's only in fields that no read shows, because no event describes the change. */
-    void replaceQueueStay(QueueStay stay) {
+    public void replaceQueueStay(QueueStay stay) {
         var changes = new CallPatch(call, patch);
         changes.setQueueStay(stay);
         call = changes.toCall();

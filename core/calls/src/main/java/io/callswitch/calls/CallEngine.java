@@ -1,5 +1,17 @@
 package io.callswitch.calls;
 
+import io.callswitch.calls.command.Digits;
+import io.callswitch.calls.command.LegCommands;
+import io.callswitch.calls.command.Playbacks;
+import io.callswitch.calls.command.Recordings;
+import io.callswitch.calls.command.RoutingCommands;
+import io.callswitch.calls.hangup.EndTime;
+import io.callswitch.calls.hangup.Hangups;
+import io.callswitch.calls.join.Joins;
+import io.callswitch.calls.join.Splits;
+import io.callswitch.calls.signal.SignalResult;
+import io.callswitch.calls.signal.SignalTime;
+import io.callswitch.calls.signal.Signals;
 import io.callswitch.protocol.ProblemException;
 import io.callswitch.protocol.proto.CallState;
 import io.callswitch.protocol.proto.Command;
@@ -120,7 +132,8 @@ public final class CallEngine {
     }
 
     /** Releases legs at their deadlines through {@code limitMicros}, earliest first. {@code canExpire} selects among due ring timers. */
-    static void expireReleases(CallEditor editor, long limitMicros, Predicate<WireLeg> canExpire, boolean includesEnd) {
+    public static void expireReleases(
+            CallEditor editor, long limitMicros, Predicate<WireLeg> canExpire, boolean includesEnd) {
         WireCall call = editor.getCall();
         long ringLimitMicros = Calls.selectEarlierDeadline(limitMicros, call.getEndDeadlineMicros());
         Predicate<WireLeg> isExpired =
@@ -141,7 +154,7 @@ public final class CallEngine {
         }
     }
 
-    static boolean hasRingDeadlineBefore(WireCall call, long timeMicros) {
+    public static boolean hasRingDeadlineBefore(WireCall call, long timeMicros) {
         return call.getLegs().stream().anyMatch(leg -> isDue(leg.getRingDeadlineMicros(), timeMicros - 1));
     }
 

@@ -1,5 +1,12 @@
 package io.callswitch.calls;
 
+import io.callswitch.calls.command.Digits;
+import io.callswitch.calls.encoding.CallPatch;
+import io.callswitch.calls.encoding.CallWriter;
+import io.callswitch.calls.encoding.LegPatch;
+import io.callswitch.calls.signal.ReleasedLegs;
+import io.callswitch.calls.signal.SignalResult;
+import io.callswitch.calls.signal.SignalTime;
 import io.callswitch.protocol.proto.CallState;
 import io.callswitch.protocol.proto.Event;
 import io.callswitch.protocol.proto.Event.Reason;
@@ -18,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * state, so the fields that an event does not change are only copied.
  */
 public final class CallReducer {
-    static final int RETAINED_SENT_DIGIT_COUNT = 256;
+    public static final int RETAINED_SENT_DIGIT_COUNT = 256;
 
     private CallReducer() {}
 

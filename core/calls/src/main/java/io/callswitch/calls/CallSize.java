@@ -6,7 +6,7 @@ import java.util.List;
  * Bounds what one action on a call can produce. Each event lists all of the call's agents, and each directive all playbacks
  * of the whole call, so these sizes are products that the limits on their factors leave too large.
  */
-final class CallSize {
+public final class CallSize {
     /** No state below this size is near a limit. */
     private static final int SMALL_STATE_BYTES = 4096;
 
@@ -22,7 +22,7 @@ final class CallSize {
     private CallSize() {}
 
     /** Throws {@code invalid_state} if one call with the content of all {@code parts} would exceed a limit. */
-    static void requireWithinLimits(WireCall... parts) {
+    public static void requireWithinLimits(WireCall... parts) {
         int stateBytes = 0;
         for (WireCall part : parts) {
             stateBytes += part.getSizeBytes();

@@ -68,7 +68,7 @@ public final class Calls {
     }
 
     /** A stream costs several times as much for the two or three legs of a usual call. */
-    static List<WireLeg> filterLegs(List<WireLeg> legs, Predicate<WireLeg> condition) {
+    public static List<WireLeg> filterLegs(List<WireLeg> legs, Predicate<WireLeg> condition) {
         var selected = new ArrayList<WireLeg>(legs.size());
         for (int index = 0; index < legs.size(); index++) {
             if (condition.test(legs.get(index))) {
@@ -78,7 +78,7 @@ public final class Calls {
         return selected;
     }
 
-    static WireLeg requireLeg(WireCall call, String legId) {
+    public static WireLeg requireLeg(WireCall call, String legId) {
         WireLeg leg = call.findLeg(legId);
         if (leg == null) {
             throw createInvalidState("Leg " + legId + " has hung up or is not in call " + call.getCallId() + ".");
@@ -87,7 +87,7 @@ public final class Calls {
     }
 
     /** Returns whether {@code call} itself created the leg, whose id starts with the id of the call that created it. */
-    static boolean hasCreatedLeg(WireCall call, String legId) {
+    public static boolean hasCreatedLeg(WireCall call, String legId) {
         String prefix = call.getCallId() + "-";
         if (!legId.startsWith(prefix)) {
             return false;
@@ -102,11 +102,11 @@ public final class Calls {
     }
 
     /** Returns the earlier of two deadlines, where 0 means none. */
-    static long selectEarlierDeadline(long firstMicros, long secondMicros) {
+    public static long selectEarlierDeadline(long firstMicros, long secondMicros) {
         return firstMicros == 0 || (secondMicros != 0 && secondMicros < firstMicros) ? secondMicros : firstMicros;
     }
 
-    static ProblemException createInvalidState(String detail) {
+    public static ProblemException createInvalidState(String detail) {
         return new ProblemException(ErrorCode.INVALID_STATE, detail);
     }
 }

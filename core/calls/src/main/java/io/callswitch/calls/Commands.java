@@ -1,5 +1,6 @@
 package io.callswitch.calls;
 
+import io.callswitch.calls.encoding.CommandCodec;
 import io.callswitch.protocol.proto.Command;
 import io.callswitch.protocol.wire.WireWriter;
 

@@ -1,6 +1,7 @@
 package io.callswitch.calls;
 
 import com.google.protobuf.ByteString;
+import io.callswitch.calls.encoding.DirectiveWriter;
 import io.callswitch.protocol.Trunks;
 import io.callswitch.protocol.proto.CallState;
 import io.callswitch.protocol.proto.Directive;

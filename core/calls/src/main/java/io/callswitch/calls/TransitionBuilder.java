@@ -1,6 +1,9 @@
 package io.callswitch.calls;
 
 import com.google.protobuf.ByteString;
+import io.callswitch.calls.encoding.EventDraft;
+import io.callswitch.calls.hangup.EndTime;
+import io.callswitch.calls.legacy.LegacyCalls;
 import io.callswitch.protocol.proto.CommandResult;
 import io.callswitch.protocol.proto.Event.Reason;
 import io.callswitch.protocol.wire.WireWriter;
@@ -9,7 +12,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Collects the events, calls and result of one action. */
-final class TransitionBuilder {
+public final class TransitionBuilder {
     private static final int USUAL_PREVIEW_BYTES = 320;
 
     private final CallContext context;
@@ -20,11 +23,11 @@ final class TransitionBuilder {
     private String signalingLegId = "";
     private CommandResult.@Nullable Builder result;
 
-    TransitionBuilder(CallContext context) {
+    public TransitionBuilder(CallContext context) {
         this.context = context;
     }
 
-    long getNowMicros() {
+    public long getNowMicros() {
         return context.getNowMicros();
     }
 
@@ -41,7 +44,7 @@ final class TransitionBuilder {
     }
 
     /** Names the leg whose next signal the action applies, and which therefore lacks no earlier one. */
-    void setSignalingLegId(String legId) {
+    public void setSignalingLegId(String legId) {
         signalingLegId = legId;
     }
 
@@ -56,7 +59,7 @@ final class TransitionBuilder {
         return liveMicros;
     }
 
-    long getLastLiveMicros(WireLeg leg) {
+    public long getLastLiveMicros(WireLeg leg) {
         return EndTime.estimateEnd(leg, context).micros();
     }
 
@@ -78,18 +81,18 @@ final class TransitionBuilder {
     }
 
     /** Asks the owner to delay the action while {@code leg} may have a signal before {@code timeMicros}. */
-    void requireSignals(WireLeg leg, long timeMicros) {
+    public void requireSignals(WireLeg leg, long timeMicros) {
         if (context.mayLackSignals(leg, timeMicros)) {
             unconfirmedLegs.add(leg);
         }
     }
 
-    String allocateCallId() {
+    public String allocateCallId() {
         return context.allocateCallId();
     }
 
     /** A new call has sequence 0 until its first event. */
-    CallEditor editCall(WireCall call) {
+    public CallEditor editCall(WireCall call) {
         var editor = new CallEditor(this, call);
         editors.add(editor);
         LegacyCalls.restoreStayAnswer(editor);
@@ -126,7 +129,7 @@ final class TransitionBuilder {
         };
     }
 
-    Transition build() {
+    public Transition build() {
         var changes = new ArrayList<ChangedCall>(editors.size());
         var directives = new ArrayList<LegDirective>(0);
         for (int index = 0; index < editors.size(); index++) {

@@ -120,7 +120,7 @@ public final class WireCall extends WireMessage {
         return Calls.collectAgentIds(getLegs(), WireLeg::getAgentId);
     }
 
-    String getInteractionId() {
+    public String getInteractionId() {
         return getString(CallState.INTERACTION_ID_FIELD_NUMBER);
     }
 
@@ -139,32 +139,32 @@ public final class WireCall extends WireMessage {
         return byteCount;
     }
 
-    int getCreatedLegCount() {
+    public int getCreatedLegCount() {
         return (int) getLong(CallState.CREATED_LEG_COUNT_FIELD_NUMBER);
     }
 
-    long getDirectiveVersion() {
+    public long getDirectiveVersion() {
         return getLong(CallState.DIRECTIVE_VERSION_BASE_FIELD_NUMBER) + getSequence();
     }
 
-    String getFrom() {
+    public String getFrom() {
         return getString(CallState.FROM_FIELD_NUMBER);
     }
 
-    String getTo() {
+    public String getTo() {
         return getString(CallState.TO_FIELD_NUMBER);
     }
 
-    boolean isFromCustomer() {
+    public boolean isFromCustomer() {
         return hasField(CallState.FROM_CUSTOMER_FIELD_NUMBER);
     }
 
     /** Returns false for a call that is a conference only because a monitor or whisperer joined it. */
-    boolean isPartyConference() {
+    public boolean isPartyConference() {
         return isConference() && !hasField(CallState.SUPERVISED_FIELD_NUMBER);
     }
 
-    List<WireLeg> listParties() {
+    public List<WireLeg> listParties() {
         return Calls.filterLegs(getLegs(), WireLeg::isParty);
     }
 
@@ -175,39 +175,38 @@ public final class WireCall extends WireMessage {
                 : CallState.FROM_FIELD_NUMBER;
     }
 
-    String getCaller() {
+    public String getCaller() {
         return getString(selectCallerField(this));
     }
 
-    String getQueue() {
+    public String getQueue() {
         return getString(CallState.QUEUE_FIELD_NUMBER);
     }
 
-    boolean hasQueueStay() {
+    public boolean hasQueueStay() {
         return hasField(CallState.QUEUE_STAY_FIELD_NUMBER);
     }
 
-    QueueStay getQueueStay() {
+    public QueueStay getQueueStay() {
         return parseField(CallState.QUEUE_STAY_FIELD_NUMBER, QueueStay.parser());
     }
 
-    boolean hasRecording() {
+    public boolean hasRecording() {
         return hasField(CallState.RECORDING_FIELD_NUMBER);
     }
 
-    Recording getRecording() {
+    public Recording getRecording() {
         return parseField(CallState.RECORDING_FIELD_NUMBER, Recording.parser());
     }
 
-    List<WirePlayback> getPlaybacks() {
+    public List<WirePlayback> getPlaybacks() {
         if (playbacks == null) {
             playbacks = listElements(CallState.PLAYBACKS_FIELD_NUMBER, WirePlayback::new);
         }
         return playbacks;
     }
 
-    @Nullable
-    WirePlayback findPlayback(String playbackId) {
+    public @Nullable WirePlayback findPlayback(String playbackId) {
         for (WirePlayback playback : getPlaybacks()) {
             if (playback.hasId(playbackId)) {
                 return playback;
@@ -220,15 +219,15 @@ public final class WireCall extends WireMessage {
         return getLong(CallState.END_DEADLINE_MICROS_FIELD_NUMBER);
     }
 
-    long getConnectedThroughMicros() {
+    public long getConnectedThroughMicros() {
         return getLong(CallState.CONNECTED_THROUGH_MICROS_FIELD_NUMBER);
     }
 
-    long getRingingThroughMicros() {
+    public long getRingingThroughMicros() {
         return getLong(CallState.RINGING_THROUGH_MICROS_FIELD_NUMBER);
     }
 
-    CallState.ReleasePolicy getReleasePolicy() {
+    public CallState.ReleasePolicy getReleasePolicy() {
         return CallState.ReleasePolicy.forNumber((int) getLong(CallState.RELEASE_POLICY_FIELD_NUMBER));
     }
 }

@@ -1,5 +1,6 @@
 package io.callswitch.calls;
 
+import io.callswitch.calls.signal.InputTime;
 import io.callswitch.protocol.proto.Bill;
 import io.callswitch.protocol.proto.Event;
 import io.callswitch.protocol.proto.Event.Reason;
@@ -23,7 +24,7 @@ public final class WireEvent extends WireMessage {
         this(event, readType(event), event.getString(Event.LEG_ID_FIELD_NUMBER));
     }
 
-    WireEvent(WireMessage event, EventType type, String legId) {
+    public WireEvent(WireMessage event, EventType type, String legId) {
         super(event);
         this.type = type;
         this.legId = legId;
@@ -54,7 +55,7 @@ public final class WireEvent extends WireMessage {
         return getLong(Event.TIME_MICROS_FIELD_NUMBER);
     }
 
-    long getSignalSequence() {
+    public long getSignalSequence() {
         return getLong(Event.SIGNAL_SEQUENCE_FIELD_NUMBER);
     }
 
@@ -137,7 +138,7 @@ public final class WireEvent extends WireMessage {
                 .hasField(Bill.ESTIMATES_STAY_FIELD_NUMBER);
     }
 
-    long getHangupCause() {
+    public long getHangupCause() {
         return getMessage(Event.BILL_FIELD_NUMBER, Bill.CAUSE_FIELD_NUMBER).getLong(Bill.CAUSE_FIELD_NUMBER);
     }
 }

@@ -9,13 +9,13 @@ import io.callswitch.protocol.wire.WireReader;
 
 /** An encoded {@link Leg}. */
 public final class WireLeg extends WireMessage {
-    static final int LAST_FIELD = Leg.CLOCK_VERIFIED_FIELD_NUMBER;
+    public static final int LAST_FIELD = Leg.CLOCK_VERIFIED_FIELD_NUMBER;
 
     WireLeg(byte[] bytes, int fieldOffset) {
         super(bytes, fieldOffset, LAST_FIELD);
     }
 
-    WireLeg(WireMessage leg) {
+    public WireLeg(WireMessage leg) {
         super(leg);
     }
 
@@ -39,7 +39,7 @@ public final class WireLeg extends WireMessage {
         return getLong(Leg.LAST_SIGNAL_SEQUENCE_FIELD_NUMBER);
     }
 
-    Leg.State getState() {
+    public Leg.State getState() {
         return Leg.State.forNumber((int) getLong(Leg.STATE_FIELD_NUMBER));
     }
 
@@ -52,7 +52,7 @@ public final class WireLeg extends WireMessage {
         return Calls.isAnswered(getState());
     }
 
-    boolean isInbound() {
+    public boolean isInbound() {
         return hasField(Leg.INBOUND_FIELD_NUMBER);
     }
 
@@ -62,28 +62,28 @@ public final class WireLeg extends WireMessage {
     }
 
     /** Returns whether every other leg can hear this one, unlike a monitor or a whisperer. */
-    boolean isParty() {
+    public boolean isParty() {
         return isPartyRole(getRole());
     }
 
-    static boolean isPartyRole(ConferenceRole role) {
+    public static boolean isPartyRole(ConferenceRole role) {
         return role == ConferenceRole.PARTICIPANT || role == ConferenceRole.BARGE;
     }
 
-    boolean isDialed() {
+    public boolean isDialed() {
         return hasField(Leg.DIALED_FIELD_NUMBER);
     }
 
-    boolean isKeptAlone() {
+    public boolean isKeptAlone() {
         return hasField(Leg.KEEP_ALONE_FIELD_NUMBER);
     }
 
     /** Returns the number of the leg's own phone. */
-    String getPhoneNumber() {
+    public String getPhoneNumber() {
         return getString(isInbound() ? Leg.FROM_FIELD_NUMBER : Leg.TO_FIELD_NUMBER);
     }
 
-    boolean hasAgent() {
+    public boolean hasAgent() {
         return hasField(Leg.AGENT_ID_FIELD_NUMBER);
     }
 
@@ -91,60 +91,60 @@ public final class WireLeg extends WireMessage {
         return getString(Leg.AGENT_ID_FIELD_NUMBER);
     }
 
-    boolean isMuted() {
+    public boolean isMuted() {
         return hasField(Leg.MUTED_FIELD_NUMBER);
     }
 
-    ConferenceRole getRole() {
+    public ConferenceRole getRole() {
         return ConferenceRole.forNumber((int) getLong(Leg.ROLE_FIELD_NUMBER));
     }
 
-    long getRingDeadlineMicros() {
+    public long getRingDeadlineMicros() {
         return getLong(Leg.RING_DEADLINE_MICROS_FIELD_NUMBER);
     }
 
     /** Returns the latest of the times at which the leg was created, rang and was answered. */
-    long getLastSetUpMicros() {
+    public long getLastSetUpMicros() {
         return Math.max(
                 getLong(Leg.CREATED_AT_MICROS_FIELD_NUMBER),
                 Math.max(getLong(Leg.RINGING_AT_MICROS_FIELD_NUMBER), getAnsweredAtMicros()));
     }
 
     /** Returns the time of the answer for the bill, or 0. */
-    long getAnsweredAtMicros() {
+    public long getAnsweredAtMicros() {
         return getLong(
                 hasField(Leg.SIGNALED_ANSWER_MICROS_FIELD_NUMBER)
                         ? Leg.SIGNALED_ANSWER_MICROS_FIELD_NUMBER
                         : Leg.ANSWERED_AT_MICROS_FIELD_NUMBER);
     }
 
-    boolean hasIncompleteHolds() {
+    public boolean hasIncompleteHolds() {
         return hasField(Leg.HOLDS_INCOMPLETE_FIELD_NUMBER);
     }
 
-    RecentHolds getRecentHolds() {
+    public RecentHolds getRecentHolds() {
         return hasField(Leg.RECENT_HOLDS_FIELD_NUMBER)
                 ? parseField(Leg.RECENT_HOLDS_FIELD_NUMBER, RecentHolds.parser())
                 : RecentHolds.getDefaultInstance();
     }
 
-    long getHeldAtMicros() {
+    public long getHeldAtMicros() {
         return getLong(Leg.HELD_AT_MICROS_FIELD_NUMBER);
     }
 
-    long getHoldMicros() {
+    public long getHoldMicros() {
         return getLong(Leg.HOLD_MICROS_FIELD_NUMBER);
     }
 
-    WireReader readRecentHolds() {
+    public WireReader readRecentHolds() {
         return createReader(Leg.RECENT_HOLDS_FIELD_NUMBER);
     }
 
-    long getUnmaskedAtMicros() {
+    public long getUnmaskedAtMicros() {
         return getLong(Leg.UNMASKED_AT_MICROS_FIELD_NUMBER);
     }
 
-    long getMaskingEndedAtMicros() {
+    public long getMaskingEndedAtMicros() {
         return getLong(Leg.MASKING_ENDED_AT_MICROS_FIELD_NUMBER);
     }
 
@@ -152,20 +152,20 @@ public final class WireLeg extends WireMessage {
         return getLong(Leg.CREATED_AT_MICROS_FIELD_NUMBER);
     }
 
-    boolean hasUnreliableClock() {
+    public boolean hasUnreliableClock() {
         return hasField(Leg.CLOCK_UNRELIABLE_FIELD_NUMBER);
     }
 
     /** Returns whether a signal has shown that the trunk's clock is not slow, and none that it is wrong. */
-    boolean hasVerifiedClock() {
+    public boolean hasVerifiedClock() {
         return hasField(Leg.CLOCK_VERIFIED_FIELD_NUMBER) && !hasUnreliableClock() && getClockCorrectionMicros() == 0;
     }
 
-    long getClockCorrectionMicros() {
+    public long getClockCorrectionMicros() {
         return getLong(Leg.CLOCK_CORRECTION_MICROS_FIELD_NUMBER);
     }
 
-    long getSentDigitCount() {
+    public long getSentDigitCount() {
         return getLong(Leg.SENT_DIGIT_COUNT_FIELD_NUMBER);
     }
 
@@ -173,7 +173,7 @@ public final class WireLeg extends WireMessage {
         return getString(Leg.SENT_DIGITS_FIELD_NUMBER);
     }
 
-    Leg decodeLeg() {
+    public Leg decodeLeg() {
         return parseMessage(Leg.parser());
     }
 
@@ -181,7 +181,7 @@ public final class WireLeg extends WireMessage {
         return hasField(Leg.GATHER_FIELD_NUMBER);
     }
 
-    Gather getGather() {
+    public Gather getGather() {
         return hasGather() ? parseField(Leg.GATHER_FIELD_NUMBER, Gather.parser()) : Gather.getDefaultInstance();
     }
 
@@ -191,7 +191,7 @@ public final class WireLeg extends WireMessage {
         return Calls.selectEarlierDeadline(gather.getDeadlineMicros(), gather.getDigitDeadlineMicros());
     }
 
-    boolean hasMasking() {
+    public boolean hasMasking() {
         return hasField(Leg.MASKING_FIELD_NUMBER);
     }
 
@@ -200,12 +200,12 @@ public final class WireLeg extends WireMessage {
     }
 
     /** Returns the gather that counts the leg's digits, whether it runs or only masks. A leg never has both. */
-    Gather getCountingGather() {
+    public Gather getCountingGather() {
         return hasMasking() ? getMasking() : getGather();
     }
 
     /** Returns whether the leg's digits and speech must not be saved. */
-    boolean isMasked() {
+    public boolean isMasked() {
         return (hasGather() || hasMasking()) && getCountingGather().getSensitive();
     }
 }

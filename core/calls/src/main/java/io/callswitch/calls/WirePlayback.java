@@ -6,7 +6,7 @@ import io.callswitch.protocol.wire.WireMessage;
 import io.callswitch.protocol.wire.WireWriter;
 
 /** An encoded {@link Playback}. */
-final class WirePlayback extends WireMessage {
+public final class WirePlayback extends WireMessage {
     static final int LAST_FIELD = Playback.TEXT_FIELD_NUMBER;
 
     private static final int USUAL_ID_BYTES = 64;
@@ -19,7 +19,7 @@ final class WirePlayback extends WireMessage {
         super(playback);
     }
 
-    static WirePlayback encodePlayback(String playbackId, Command command) {
+    public static WirePlayback encodePlayback(String playbackId, Command command) {
         var output = new WireWriter(
                 USUAL_ID_BYTES + command.getMedia().length() + command.getText().length());
         output.writeString(Playback.PLAYBACK_ID_FIELD_NUMBER, playbackId);
@@ -37,7 +37,7 @@ final class WirePlayback extends WireMessage {
         return matchesAscii(Playback.PLAYBACK_ID_FIELD_NUMBER, playbackId);
     }
 
-    String getLegId() {
+    public String getLegId() {
         return getString(Playback.LEG_ID_FIELD_NUMBER);
     }
 
@@ -45,7 +45,7 @@ final class WirePlayback extends WireMessage {
         return !hasField(Playback.LEG_ID_FIELD_NUMBER);
     }
 
-    boolean isAudible(String legId) {
+    public boolean isAudible(String legId) {
         return isForWholeCall() || matchesAscii(Playback.LEG_ID_FIELD_NUMBER, legId);
     }
 }

@@ -4,6 +4,7 @@ import static io.callswitch.calls.InMemorySwitch.parseJson;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
+import io.callswitch.calls.signal.SignalResult;
 import io.callswitch.protocol.ErrorCode;
 import io.callswitch.protocol.Problem;
 import io.callswitch.protocol.ProblemException;

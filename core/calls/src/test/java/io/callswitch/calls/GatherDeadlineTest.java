@@ -2,6 +2,7 @@ package io.callswitch.calls;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.callswitch.calls.signal.SignalResult;
 import io.callswitch.testing.ExpectedFailure;
 import java.util.List;
 import org.junit.jupiter.api.Test;

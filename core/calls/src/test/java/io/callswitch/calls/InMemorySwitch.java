@@ -9,6 +9,7 @@ import io.callswitch.calls.json.CommandJson;
 import io.callswitch.calls.json.EventJson;
 import io.callswitch.calls.json.RequestObject;
 import io.callswitch.calls.json.SignalJson;
+import io.callswitch.calls.signal.SignalResult;
 import io.callswitch.protocol.CallIds;
 import io.callswitch.protocol.proto.CallState;
 import io.callswitch.protocol.proto.Command;

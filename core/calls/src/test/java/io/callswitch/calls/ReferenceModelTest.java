@@ -3,6 +3,7 @@ package io.callswitch.calls;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.callswitch.calls.json.EnumNames;
+import io.callswitch.calls.signal.SignalResult;
 import io.callswitch.protocol.ProblemException;
 import java.time.Instant;
 import java.util.ArrayList;

@@ -5,7 +5,7 @@ import static io.callswitch.calls.json.RequestJson.createInvalidRequest;
 import io.callswitch.calls.Attributes;
 import io.callswitch.calls.CallLimits;
 import io.callswitch.calls.Commands;
-import io.callswitch.calls.Digits;
+import io.callswitch.calls.command.Digits;
 import io.callswitch.protocol.ErrorCode;
 import io.callswitch.protocol.ProblemException;
 import io.callswitch.protocol.proto.Attribute;

@@ -1,8 +1,8 @@
 package io.callswitch.calls.json;
 
 import io.callswitch.calls.HangupCause;
-import io.callswitch.calls.OversizedSignals;
 import io.callswitch.calls.WireEvent;
+import io.callswitch.calls.legacy.OversizedSignals;
 import io.callswitch.protocol.proto.AttributeChanges;
 import io.callswitch.protocol.proto.Bill;
 import io.callswitch.protocol.proto.CallState;

@@ -3,7 +3,7 @@ package io.callswitch.calls.json;
 import static io.callswitch.calls.json.RequestJson.createInvalidRequest;
 
 import io.callswitch.calls.CallLimits;
-import io.callswitch.calls.Digits;
+import io.callswitch.calls.command.Digits;
 import io.callswitch.protocol.ProblemException;
 import io.callswitch.protocol.proto.Signal;
 import java.time.Duration;

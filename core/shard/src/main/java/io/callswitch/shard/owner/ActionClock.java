@@ -16,16 +16,16 @@ public final class ActionClock {
     }
 
     /** A lane must not call this. */
-    void readClocks() {
+    public void readClocks() {
         wallMicros = replication.getClusterTimeMicros();
         monotonicMicros = scheduler.getMonotonicMicros();
     }
 
-    long getMonotonicMicros() {
+    public long getMonotonicMicros() {
         return monotonicMicros;
     }
 
-    long getWallMicros() {
+    public long getWallMicros() {
         return wallMicros;
     }
 }

@@ -1,14 +1,20 @@
 package io.callswitch.shard.owner;
 
 import io.callswitch.calls.CallEngine;
-import io.callswitch.calls.EndTime;
 import io.callswitch.calls.Transition;
 import io.callswitch.calls.WireCall;
 import io.callswitch.calls.WireLeg;
+import io.callswitch.calls.hangup.EndTime;
 import io.callswitch.protocol.CallIds;
 import io.callswitch.protocol.Trunks;
 import io.callswitch.runtime.Scheduler;
 import io.callswitch.shard.owner.OwnerCounters.Name;
+import io.callswitch.shard.owner.join.CallLocks;
+import io.callswitch.shard.owner.proposal.Proposer;
+import io.callswitch.shard.owner.signal.LegLiveness;
+import io.callswitch.shard.owner.signal.ReleaseWaits;
+import io.callswitch.shard.owner.task.RequestTask;
+import io.callswitch.shard.owner.task.TaskQueue;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.Comparator;
 import java.util.List;

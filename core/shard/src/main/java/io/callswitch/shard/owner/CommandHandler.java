@@ -8,6 +8,14 @@ import io.callswitch.protocol.CallIds;
 import io.callswitch.protocol.Problem;
 import io.callswitch.protocol.ProblemException;
 import io.callswitch.protocol.proto.Command;
+import io.callswitch.shard.owner.budget.Quotas;
+import io.callswitch.shard.owner.join.CallLocks;
+import io.callswitch.shard.owner.join.JoinCoordinator;
+import io.callswitch.shard.owner.join.JoinParticipant;
+import io.callswitch.shard.owner.proposal.Outcomes;
+import io.callswitch.shard.owner.proposal.Proposer;
+import io.callswitch.shard.owner.signal.ReleaseWaits;
+import io.callswitch.shard.owner.task.RequestTask;
 import io.callswitch.shard.routing.Failures;
 
 /** Validates each new command against the proposed state, and turns it into one entry. */

@@ -52,11 +52,11 @@ public final class OwnerCounters {
         }
     }
 
-    void incrementCounter(Name name) {
+    public void incrementCounter(Name name) {
         counts[name.ordinal()]++;
     }
 
-    enum Name {
+    public enum Name {
         ENTRIES("Entries that this node proposed."),
         REPEATED_COMMANDS("Commands that were answered with a stored outcome."),
         INHERITED_OUTCOMES("Commands that were answered with an outcome of the call's ancestor."),

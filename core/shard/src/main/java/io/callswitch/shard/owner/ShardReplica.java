@@ -49,7 +49,7 @@ public final class ShardReplica implements StateMachine {
     }
 
     /** Returns false while the disk is full or stalled, which the other replicas tolerate like a crash. */
-    boolean isFollowingLog() {
+    public boolean isFollowingLog() {
         return canAcceptEntries() && log.isCaughtUp();
     }
 

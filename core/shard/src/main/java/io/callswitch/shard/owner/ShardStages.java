@@ -7,7 +7,7 @@ import io.callswitch.shard.stage.Stage;
 /** The three stages in which a node's shards do nearly all of their work. See journal/parallel-stages.md. */
 public final class ShardStages {
     /** Owners turn their queued tasks into entries, at the end of a cycle. */
-    final Stage decision;
+    public final Stage decision;
 
     /** Owners apply their committed entries and reply, once the events have left for the feed. */
     final Stage ownerApply;

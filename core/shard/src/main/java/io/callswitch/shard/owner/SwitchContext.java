@@ -5,6 +5,8 @@ import io.callswitch.replication.Replication;
 import io.callswitch.runtime.PeerFormats;
 import io.callswitch.runtime.Scheduler;
 import io.callswitch.shard.ShardSettings;
+import io.callswitch.shard.owner.budget.NodeBudget;
+import io.callswitch.shard.owner.join.JoinChannel;
 import io.callswitch.shard.publication.FeedChannel;
 import io.callswitch.shard.stage.Lanes;
 import io.callswitch.shard.trunk.TrunkEndpoint;
@@ -31,20 +33,20 @@ public record SwitchContext(
         return cluster.isOnline() && (!cluster.isDraining() || cluster.isHandingOff());
     }
 
-    long getMonotonicMicros() {
+    public long getMonotonicMicros() {
         return scheduler.getMonotonicMicros();
     }
 
-    long getWallMicros() {
+    public long getWallMicros() {
         return replication.getClusterTimeMicros();
     }
 
-    void incrementCounter(OwnerCounters.Name name) {
+    public void incrementCounter(OwnerCounters.Name name) {
         runEffect(() -> counters.incrementCounter(name));
     }
 
     /** Any code that a stage can reach must change what is outside its shard through this method. See {@link Lanes}. */
-    void runEffect(Runnable effect) {
+    public void runEffect(Runnable effect) {
         lanes.runEffect(effect);
     }
 }

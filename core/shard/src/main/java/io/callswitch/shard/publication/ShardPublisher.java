@@ -3,7 +3,7 @@ package io.callswitch.shard.publication;
 import com.google.protobuf.ByteString;
 import io.callswitch.calls.CallContext;
 import io.callswitch.calls.CallEngine;
-import io.callswitch.calls.OversizedSignals;
+import io.callswitch.calls.legacy.OversizedSignals;
 import io.callswitch.protocol.PublicationBuilder;
 import io.callswitch.protocol.proto.CallState;
 import io.callswitch.protocol.proto.ShardProgress;

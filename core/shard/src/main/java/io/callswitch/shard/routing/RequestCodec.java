@@ -1,7 +1,7 @@
 package io.callswitch.shard.routing;
 
 import com.google.protobuf.ByteString;
-import io.callswitch.calls.CommandCodec;
+import io.callswitch.calls.encoding.CommandCodec;
 import io.callswitch.protocol.Problem;
 import io.callswitch.protocol.proto.Command;
 import io.callswitch.protocol.proto.CommandResult;

@@ -1,7 +1,7 @@
 package io.callswitch.shard.routing;
 
-import io.callswitch.calls.CommandCodec;
 import io.callswitch.calls.Commands;
+import io.callswitch.calls.encoding.CommandCodec;
 import io.callswitch.protocol.CallIds;
 import io.callswitch.protocol.proto.Command;
 import io.callswitch.protocol.proto.Signal;

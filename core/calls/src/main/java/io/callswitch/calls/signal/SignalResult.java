@@ -1,0 +1,34 @@
+package io.callswitch.calls.signal;
+
+import io.callswitch.calls.Transition;
+
+/** What the owner must do with a signal. */
+public sealed interface SignalResult {
+    /** Save the events, then confirm the signal. */
+    record Applied(Transition transition) implements SignalResult {}
+
+    /** The signal has no event but consumes its number. Save that, then confirm the signal. */
+    record Skipped(Transition transition) implements SignalResult {}
+
+    /** The number is consumed or the leg has hung up. Confirm the signal once the given state is committed. */
+    record Duplicate() implements SignalResult {}
+
+    /**
+     * The leg was released before this signal arrived, so it is not saved.
+     *
+     * @param precedesRelease whether its time precedes the release; for a hangup or the end of a playback, by more than a race explains
+     */
+    record Discarded(boolean precedesRelease) implements SignalResult {}
+
+    /** An earlier signal is missing. Do not confirm this one. */
+    record Early(long expectedSequence) implements SignalResult {}
+
+    /** The signal needs the key that its trunk has withheld. Ask for that, and do not confirm the signal. */
+    record DigitWithheld() implements SignalResult {}
+
+    /** The leg moved to the call {@code callId}. */
+    record Forward(String callId) implements SignalResult {}
+
+    /** The leg was never in the call, or a probe finds that it has hung up. */
+    record UnknownLeg() implements SignalResult {}
+}

@@ -1,0 +1,68 @@
+package io.callswitch.shard.owner.join;
+
+import com.google.protobuf.ByteString;
+import io.callswitch.protocol.wire.WireWriter;
+import io.callswitch.replication.Replication;
+import io.callswitch.runtime.Channel;
+import io.callswitch.runtime.Environment;
+import io.callswitch.runtime.Network;
+import io.callswitch.runtime.Scheduler;
+import io.callswitch.shard.proto.JoinBatch;
+import io.callswitch.shard.routing.Outbox;
+import io.callswitch.shard.stage.Lanes;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** Sends the messages between shard owners. */
+public final class JoinChannel {
+    public static final Channel<JoinBatch> CHANNEL = new Channel<>(Channel.Id.JOINS, JoinBatch.parser());
+
+    private final Replication replication;
+    private final Scheduler scheduler;
+    private final Lanes lanes;
+    private final Outbox<WireWriter> outbox;
+
+    public JoinChannel(
+            Environment environment, Replication replication, Lanes lanes, BiConsumer<String, JoinMessage> handler) {
+        this.replication = replication;
+        this.scheduler = environment.scheduler();
+        this.lanes = lanes;
+        Network network = environment.network();
+        this.outbox = new Outbox<>(
+                environment.scheduler(),
+                () -> new WireWriter(0),
+                (nodeId, batch) -> network.send(
+                        nodeId,
+                        CHANNEL,
+                        JoinBatch.newBuilder().setMessages(batch.toByteString()).build()));
+        network.registerReceiver(
+                CHANNEL,
+                (senderId, batch) ->
+                        JoinCodec.decodeBatch(batch).forEach(message -> handler.accept(senderId, message)));
+    }
+
+    /** Sends {@code message} to the leader of its shard, or drops it if none is known. */
+    public void sendToOwner(JoinMessage message) {
+        ByteString encoded = JoinCodec.encodeMessage(message);
+        lanes.runEffect(() -> queueMessage(replication.getLeaderId(message.shard()), message, encoded));
+    }
+
+    /** Keeps no reference to the memory of {@code message}. */
+    void sendToNode(String nodeId, JoinMessage message) {
+        ByteString encoded = JoinCodec.encodeMessage(message);
+        lanes.runEffect(() -> queueMessage(nodeId, message, encoded));
+    }
+
+    /** A join's events do not wait for the messages after its decision, so those share the next round's write and wake-up. */
+    private void queueMessage(@Nullable String nodeId, JoinMessage message, ByteString encoded) {
+        if (nodeId == null) {
+            return;
+        }
+        Runnable addToBatch = () -> outbox.obtainBuilder(nodeId, encoded.size()).appendBytes(encoded);
+        if (message instanceof JoinMessage.Commit || message instanceof JoinMessage.Committed) {
+            scheduler.runAtRoundEnd(addToBatch);
+        } else {
+            addToBatch.run();
+        }
+    }
+}

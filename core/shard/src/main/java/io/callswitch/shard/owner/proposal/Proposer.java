@@ -1,0 +1,401 @@
+package io.callswitch.shard.owner.proposal;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import io.callswitch.calls.CallContext;
+import io.callswitch.calls.Transition;
+import io.callswitch.calls.WireCall;
+import io.callswitch.calls.WireLeg;
+import io.callswitch.protocol.CallIds;
+import io.callswitch.protocol.ErrorCode;
+import io.callswitch.protocol.Problem;
+import io.callswitch.protocol.Trunks;
+import io.callswitch.protocol.proto.Signal;
+import io.callswitch.protocol.recovery.CounterRange;
+import io.callswitch.protocol.recovery.Generation;
+import io.callswitch.protocol.wire.WireWriter;
+import io.callswitch.replication.ReplicatedLog;
+import io.callswitch.shard.owner.ActionClock;
+import io.callswitch.shard.owner.OwnerCounters.Name;
+import io.callswitch.shard.owner.SwitchContext;
+import io.callswitch.shard.owner.budget.InFlightBudget;
+import io.callswitch.shard.owner.signal.LegLiveness;
+import io.callswitch.shard.owner.signal.SignalProgress;
+import io.callswitch.shard.owner.signal.UntimedSignals;
+import io.callswitch.shard.proto.Cleanup;
+import io.callswitch.shard.proto.Control;
+import io.callswitch.shard.routing.Attempt;
+import io.callswitch.shard.routing.Failures;
+import io.callswitch.shard.routing.Reply;
+import io.callswitch.shard.routing.ShardRequest;
+import io.callswitch.shard.state.Bookkeeping;
+import io.callswitch.shard.state.JoinStep;
+import io.callswitch.shard.state.LegLocations;
+import io.callswitch.shard.state.NewOutcome;
+import io.callswitch.shard.state.ShardState;
+import io.callswitch.shard.state.TransactionId;
+import io.callswitch.shard.state.WireEntry;
+import io.callswitch.shard.trunk.TrunkEndpoint;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Appends one epoch's entries, and holds the proposed state: the applied state plus the entries in flight. Actions are
+ * validated against it, but nothing that depends on it leaves the node until those entries are applied.
+ */
+public final class Proposer implements CallContext {
+
+    private final SwitchContext node;
+    private final ReplicatedLog log;
+    private final ShardState state;
+    private final long epoch;
+    private final ProposalQueue proposals;
+    private final InFlightBudget inFlightBudget = new InFlightBudget();
+    private final SignalProgress signalProgress;
+    private final UntimedSignals untimedSignals;
+    private final LegLiveness liveness;
+    private final LongArrayList releasedLegKeys = new LongArrayList();
+    private final List<TransactionId> finishedTransactions = new ArrayList<>();
+    private final OwnerClock clock;
+
+    /** A lane must not use the scheduler's generator. */
+    private final RandomGenerator random;
+
+    private boolean recovering;
+    private long lastCallNumber;
+    private int deferredBytes;
+    private long proposedPublishedIndex;
+    private Cleanup.@Nullable Builder cleanup;
+
+    public Proposer(SwitchContext node, ReplicatedLog log, ShardState state, long epoch) {
+        this.node = node;
+        this.log = log;
+        untimedSignals = new UntimedSignals(log.wasElectedByTransfer() ? node.getWallMicros() : 0);
+        this.state = state;
+        this.epoch = epoch;
+        this.proposals = new ProposalQueue(state.getCalls());
+        this.signalProgress = new SignalProgress(node, log.wasElectedByTransfer());
+        this.liveness = new LegLiveness(node, state, Generation.ofTerm(epoch).number(), signalProgress);
+        this.lastCallNumber = state.getCalls().getLastCallNumber();
+        this.recovering = state.getGenerations().isRecovering(epoch);
+        this.random = new SplittableRandom(node.scheduler().getRandom().nextLong());
+        this.clock = new OwnerClock(node, state);
+    }
+
+    /** Takes the time of the next action from the {@link ActionClock}. */
+    public void updateClock() {
+        clock.updateClock();
+    }
+
+    @Override
+    public long getNowMicros() {
+        return clock.getWallMicros();
+    }
+
+    @Override
+    public long getLastLiveMicros(WireLeg leg) {
+        return liveness.getLastLiveMicros(leg);
+    }
+
+    @Override
+    public boolean mayLackSignals(WireLeg leg, long timeMicros) {
+        return signalProgress.mayLackSignals(leg, timeMicros);
+    }
+
+    @Override
+    public boolean mayHaveOvertaken(WireLeg leg, long signalMicros, long commandMicros) {
+        return signalProgress.mayHaveOvertaken(leg, signalMicros, commandMicros);
+    }
+
+    @Override
+    public boolean isReachable(WireLeg leg) {
+        return leg.hasTrunk(Trunks.MANUAL) || node.trunks().isReachable(leg.getTrunk());
+    }
+
+    @Override
+    public boolean hasPendingHangup(WireLeg leg, long timeMicros) {
+        return signalProgress.hasPendingHangup(leg, timeMicros);
+    }
+
+    public SignalProgress getSignalProgress() {
+        return signalProgress;
+    }
+
+    public void recordSensitiveGather(WireCall call, String legId) {
+        untimedSignals.recordSensitiveGather(call, legId, getNowMicros(), signalProgress.getServingMicros());
+    }
+
+    @Override
+    public boolean hasPeerWaitExpired(long deadlineMicros) {
+        return Math.min(getNowMicros() - deadlineMicros, signalProgress.getServingMicros())
+                >= TrunkEndpoint.REACHABILITY_TIMEOUT_MICROS;
+    }
+
+    public void recordSignalReceipt(WireCall call, Signal signal) {
+        untimedSignals.recordReceipt(call, signal, getNowMicros(), signalProgress.getServingMicros());
+    }
+
+    @Override
+    public boolean mayHaveBeenPostedBefore(WireLeg leg, long timeMicros) {
+        return untimedSignals.mayHaveBeenPostedBefore(leg, timeMicros);
+    }
+
+    public LegLiveness getLiveness() {
+        return liveness;
+    }
+
+    @Override
+    public long getEpoch() {
+        return epoch;
+    }
+
+    @Override
+    public String getOwner() {
+        return node.nodeId();
+    }
+
+    @Override
+    public WireWriter getEventBuffer() {
+        return node.lanes().getEventBuffer();
+    }
+
+    @Override
+    public String allocateCallId() {
+        if (lastCallNumber == 0) {
+            lastCallNumber =
+                    CounterRange.CALL_NUMBERS.chooseBase(/* highestValue= */ 0, /* lead= */ 0, getNowMicros(), random);
+        }
+        return CallIds.formatCallId(state.getShard(), ++lastCallNumber);
+    }
+
+    public long getClockMicros() {
+        return clock.getClockMicros();
+    }
+
+    long getCreationCutoffMicros() {
+        return clock.getCreationCutoffMicros();
+    }
+
+    public ShardState getAppliedState() {
+        return state;
+    }
+
+    /** Returns whether the shard was recovered from a loss and is not reconciled with the feed yet. */
+    public boolean isRecovering() {
+        return recovering;
+    }
+
+    public boolean canPropose() {
+        return canProposeRepair() && !isRecovering() && inFlightBudget.hasCapacity();
+    }
+
+    public boolean canProposeRepair() {
+        return node.isServing() && log.canPropose();
+    }
+
+    public void requestResumeCallback() {
+        if (inFlightBudget.hasCapacity()) {
+            node.runEffect(log::requestResumeCallback);
+        }
+    }
+
+    public InFlightBudget getInFlightBudget() {
+        return inFlightBudget;
+    }
+
+    public @Nullable WireCall findCall(long number) {
+        return proposals.findCall(number);
+    }
+
+    /** Returns the call with the id {@code targetId} of this shard, or the newest call of that conference. */
+    public @Nullable WireCall resolveCall(String targetId) {
+        WireCall call = findCall(proposals.resolveCallNumber(targetId));
+        return isKnown(call) ? call : null;
+    }
+
+    /** The same as {@link #resolveCall(String)} for the target of {@code request}. */
+    public @Nullable WireCall resolveTarget(ShardRequest request) {
+        if (request.addressesConference()) {
+            return resolveCall(request.getTargetId());
+        }
+        WireCall call = findCall(request.getTargetNumber());
+        return isKnown(call) ? call : null;
+    }
+
+    /** Returns whether an id that does not resolve may once have existed. */
+    public boolean isForgotten(String targetId) {
+        long number = CallIds.parseCallNumber(targetId);
+        WireCall call = findCall(number);
+        // After a recovery, a conference's first call can be stored although the conference's newest call is unknown.
+        boolean startedConference = call != null && call.getConferenceId().equals(targetId);
+        return number > state.getCalls().getCallNumberBase()
+                && number <= lastCallNumber
+                && (startedConference || !isKnown(call));
+    }
+
+    /** An abandoned call has sequence 0, and counts as forgotten. */
+    private static boolean isKnown(@Nullable WireCall call) {
+        return call != null && call.getSequence() > 0;
+    }
+
+    /** Answers an attempt whose target does not resolve, once it is certain that no newer owner has created it. */
+    public void reportMissingCall(Attempt attempt) {
+        String targetId = attempt.getRequest().getTargetId();
+        Problem failure = isForgotten(targetId)
+                ? new Problem(
+                        ErrorCode.REQUEST_EXPIRED, targetId + " is closed, and its outcomes are no longer stored.")
+                : Failures.createNotFound(targetId);
+        sendLinearizableFailure(attempt, failure);
+    }
+
+    /** Sends a reply that was derived from the proposed state and has no entry of its own. Until then it holds {@code retainedBytes}. */
+    public void sendLinearizableReply(Attempt attempt, long retainedBytes, Supplier<Reply> reply) {
+        inFlightBudget.reserveBytes(retainedBytes);
+        confirmLeadership(confirmed -> {
+            inFlightBudget.releaseBytes(retainedBytes);
+            if (confirmed) {
+                attempt.sendReply(reply.get());
+            } else {
+                attempt.sendRedirect();
+            }
+        });
+    }
+
+    public void sendLinearizableFailure(Attempt attempt, Problem problem) {
+        sendLinearizableReply(attempt, /* retainedBytes= */ 0, () -> new Reply.Failed(problem));
+    }
+
+    /** Like {@link ReplicatedLog#confirmLeadership}. {@code callback} may run in a lane. */
+    public void confirmLeadership(Consumer<Boolean> callback) {
+        node.runEffect(
+                () -> log.confirmLeadership(confirmed -> proposals.runAfterCommitted(_ -> callback.accept(confirmed))));
+    }
+
+    /** Returns the bookkeeping that the next entry carries. */
+    public Cleanup.Builder getCleanup() {
+        if (cleanup == null) {
+            cleanup = Cleanup.newBuilder();
+        }
+        return cleanup;
+    }
+
+    /** Returns whether an entry with no action would let the replicas free memory or disk. */
+    public boolean needsMaintenance() {
+        return cleanup != null
+                || (liveness.needsSave() && !state.getCalls().getActiveCalls().isEmpty())
+                || !releasedLegKeys.isEmpty()
+                || !finishedTransactions.isEmpty()
+                || proposedPublishedIndex < state.getBacklog().getPublishedIndex()
+                || (state.getClockMicros() != 0 && clock.hasPendingChanges())
+                || state.hasExpiredRecords(getClockMicros());
+    }
+
+    /** Lets the next entry forget the release of a leg. */
+    public void addReleasedLeg(String legId) {
+        releasedLegKeys.add(LegLocations.toLegKey(legId));
+    }
+
+    /** Lets the next entry forget the decision of {@code transaction}. */
+    public void addFinishedTransaction(TransactionId transaction) {
+        finishedTransactions.add(transaction);
+    }
+
+    /** Proposes the events of {@code transition}, if there are any, and returns whether there were. */
+    public boolean proposeEvents(Transition transition) {
+        if (transition.eventCount() > 0) {
+            proposeTransition(transition);
+        }
+        return transition.eventCount() > 0;
+    }
+
+    public void proposeTransition(Transition transition) {
+        proposeEntry(transition, null, null);
+    }
+
+    public void proposeControl(Control.Builder control, Transition transition) {
+        proposeEntry(transition, null, null, control.build());
+    }
+
+    /** Every call that {@code transition} changes must be of this shard. */
+    public void proposeEntry(Transition transition, @Nullable NewOutcome outcome, @Nullable JoinStep joinStep) {
+        boolean passesAncestorIds = outcome != null && transition.changes().size() > 1;
+        proposeEntry(
+                transition,
+                outcome,
+                joinStep,
+                passesAncestorIds
+                        ? Control.newBuilder().setPassesAncestorIds(true).build()
+                        : Control.getDefaultInstance());
+    }
+
+    private void proposeEntry(
+            Transition transition, @Nullable NewOutcome outcome, @Nullable JoinStep joinStep, Control control) {
+        var entry = new WireEntry(
+                getClockMicros(), transition, outcome, joinStep, clock.addPendingChanges(control), takeBookkeeping());
+        var proposal = new Proposal(entry, getNowMicros(), transition);
+        proposals.addProposal(proposal);
+        inFlightBudget.reserveBytes(proposal.retainedBytes);
+        WireWriter output = node.lanes().getEntryBuffer();
+        entry.writePayload(output);
+        ByteString payload = node.lanes().defersEffects()
+                ? UnsafeByteOperations.unsafeWrap(output.toByteArray())
+                : output.toByteString();
+        int payloadBytes = output.getSizeBytes();
+        deferredBytes += payloadBytes;
+        node.runEffect(() -> {
+            deferredBytes -= payloadBytes;
+            proposal.logIndex = log.propose(payload);
+            node.counters().incrementCounter(Name.ENTRIES);
+        });
+    }
+
+    private Bookkeeping takeBookkeeping() {
+        if (liveness.needsSave()) {
+            getCleanup().addAllTrunkProgress(liveness.takeUnsavedRecords());
+        }
+        long publishedIndex = state.getBacklog().getPublishedIndex();
+        var bookkeeping = new Bookkeeping(
+                publishedIndex > proposedPublishedIndex ? publishedIndex : 0,
+                releasedLegKeys.toLongArray(),
+                List.copyOf(finishedTransactions),
+                cleanup == null ? null : cleanup.build());
+        proposedPublishedIndex = publishedIndex;
+        releasedLegKeys.clear();
+        finishedTransactions.clear();
+        cleanup = null;
+        return bookkeeping;
+    }
+
+    /** Returns the size of the entries that a lane has yet to append to the log. */
+    public int getDeferredBytes() {
+        return deferredBytes;
+    }
+
+    public ProposalQueue getProposals() {
+        return proposals;
+    }
+
+    /** Calls {@code callback} once every entry proposed so far is applied, or once the epoch ends. */
+    public void runAfterProposals(Proposal.Callback callback) {
+        proposals.runAfterProposed(callback);
+    }
+
+    public void sendAfterProposals(Attempt attempt, Reply reply) {
+        runAfterProposals(applied -> attempt.sendReply(applied ? reply : Reply.INTERRUPTED));
+    }
+
+    /** Follows a control that the applied state now has. */
+    public void onControlApplied(Control control) {
+        clock.onControlApplied(control);
+        if (control.hasStartedGeneration()) {
+            recovering = state.getGenerations().isRecovering(epoch);
+            lastCallNumber = state.getCalls().getLastCallNumber();
+        }
+    }
+}
