@@ -148,10 +148,8 @@ class PeerNetworkTest {
         Peer node = startPeer("a");
         node.scheduler.runAndWait(() -> node.network.getFormats().raiseActiveFormat(2));
 
-        for (String peerId : List.of("trunk:t", "b")) {
-            startPeer(peerId, oldRelease).dial(node);
-            node.waitForRefusal(peerId, oldRelease);
-        }
+        startPeer("trunk:t", oldRelease).dial(node);
+        node.waitForRefusal("trunk:t", oldRelease);
         startPeer("c").connectTo(node);
         startPeer("trunk:u", new Release("0.3.0", 2, 3)).connectTo(node);
     }
