@@ -27,7 +27,7 @@ final class LateSignals {
         if (!leg.isAnswered() || timeMicros >= nowMicros - SignalTime.MAX_CLOCK_SKEW_MICROS) {
             return false;
         }
-        long changeMicros = getLastChangeMicros(leg, signal, context);
+        long changeMicros = getLastChangeMicros(leg, signal);
         return timeMicros < changeMicros && changeMicros <= nowMicros;
     }
 
@@ -39,7 +39,7 @@ final class LateSignals {
         Signal.Type applicableType = leg.getState() == Leg.State.HELD ? Signal.Type.UNHOLD : Signal.Type.HOLD;
         return signal.getType() == applicableType
                 && !leg.hasVerifiedClock()
-                && !context.mayHaveOvertaken(leg, timeMicros, getLastChangeMicros(leg, signal, context));
+                && !context.mayHaveOvertaken(leg, timeMicros, getLastChangeMicros(leg, signal));
     }
 
     /** Returns whether {@code signal} shows that the clock of a leg on the manual trunk, which reports no delays, is not slow. */
@@ -51,7 +51,7 @@ final class LateSignals {
                 && leg.hasTrunk(Trunks.MANUAL);
     }
 
-    private static long getLastChangeMicros(WireLeg leg, Signal signal, CallContext context) {
+    private static long getLastChangeMicros(WireLeg leg, Signal signal) {
         return switch (signal.getType()) {
             case ANSWER -> leg.getAnsweredAtMicros();
             case HOLD, UNHOLD -> Math.max(getEarliestHoldMicros(leg), Holds.getLastChangeMicros(leg));
