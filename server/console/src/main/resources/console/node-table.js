@@ -44,7 +44,7 @@ export class NodeTable {
       { title: "Status", render: (node) => renderStatus(this.#getNodeStatus(node)) },
       { title: "Roles", render: (node) => renderRoles(node, status) },
       { title: "Version", render: (node) => node.version ?? "" },
-      { title: "Failure domain", render: (node) => node.failure_domain ?? "" },
+      { title: "Site", render: (node) => node.site ?? "" },
       {
         title: "Owned shards",
         render: (node) => this.#renderDrainProgress(node) ?? renderOwnership(node, maxShardCount),

@@ -7,7 +7,8 @@ NodeDefinition:
     roles: {$ref: '#/components/schemas/NodeRoles'}
     url: {type: string}
     peer_address: {type: string}
-    failure_domain: {$ref: '#/components/schemas/Name'}
+    site: {$ref: '#/components/schemas/Name'}
+    failure_domain: {type: string, deprecated: true, description: Another name for `site`.}
 ClusterNode:
   allOf:
     - $ref: '#/components/schemas/NodeDefinition'

@@ -12,6 +12,7 @@ import io.callswitch.protocol.ClusterSettings;
 import io.callswitch.protocol.ClusterView;
 import io.callswitch.protocol.Groups;
 import io.callswitch.protocol.Health;
+import io.callswitch.protocol.Sites;
 import io.callswitch.protocol.proto.ClusterNode;
 import io.callswitch.replication.ReplicatedLog;
 import io.callswitch.replication.Replication;
@@ -27,6 +28,8 @@ import java.util.List;
 /** One node's part in cluster management: its view of the members, and the work that follows from that view. */
 public final class Controller implements ClusterView {
     static final Channel<ControllerMessage> CHANNEL = new Channel<>(Channel.Id.CONTROLLER, ControllerMessage.parser());
+
+    private static final long SITES_INTERVAL_MICROS = 1_000_000;
 
     private final Environment environment;
     private final Replication replication;
@@ -46,6 +49,7 @@ public final class Controller implements ClusterView {
     private final TokenRegistry tokens = new TokenRegistry();
     private final List<Runnable> changeListeners = new ArrayList<>();
     private List<ClusterNode> nodes = List.of();
+    private volatile Sites sites = Sites.EMPTY;
     private int shardCount;
 
     public Controller(
@@ -125,6 +129,7 @@ public final class Controller implements ClusterView {
             }
         });
         environment.scheduler().scheduleRepeating(settings.tickMicros(), () -> runTick(activity));
+        environment.scheduler().scheduleRepeating(SITES_INTERVAL_MICROS, this::updateSites);
         environment
                 .metrics()
                 .registerGauge(
@@ -221,6 +226,11 @@ public final class Controller implements ClusterView {
     @Override
     public List<ClusterNode> getNodes() {
         return nodes;
+    }
+
+    @Override
+    public Sites getSites() {
+        return sites;
     }
 
     @Override
@@ -324,10 +334,15 @@ public final class Controller implements ClusterView {
             }
         }
         nodes = topology.getMembersList().stream().map(Member::getNode).toList();
+        updateSites();
         connectPeers(topology);
         tokenLoader.updateRegistry(environment.scheduler().getMonotonicMicros(), isOnline());
         local.setTopology(topology);
         changeListeners.forEach(Runnable::run);
+    }
+
+    private void updateSites() {
+        sites = new Sites(environment.nodeId(), nodes, replication::getRoundTripMicros);
     }
 
     private void connectPeers(Topology topology) {

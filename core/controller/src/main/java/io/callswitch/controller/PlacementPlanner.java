@@ -168,9 +168,8 @@ final class PlacementPlanner {
         PlannedNode(Member member) {
             this.member = member;
             id = Topologies.getId(member);
-            failureDomain = member.getNode().getFailureDomain().isEmpty()
-                    ? id
-                    : member.getNode().getFailureDomain();
+            failureDomain =
+                    member.getNode().getSite().isEmpty() ? id : member.getNode().getSite();
         }
 
         boolean canVoteIn(PlannedGroup group) {

@@ -28,7 +28,7 @@ class PlacementPlannerTest {
         assertThat(getSpread(shards.stream().map(List::getFirst))).isLessThanOrEqualTo(2);
         assertThat(shards)
                 .allSatisfy(voters -> assertThat(voters)
-                        .map(id -> Topologies.findMember(topology, id).getNode().getFailureDomain())
+                        .map(id -> Topologies.findMember(topology, id).getNode().getSite())
                         .hasSize(3)
                         .doesNotHaveDuplicates());
         for (var member : topology.getMembersList()) {
@@ -113,7 +113,7 @@ class PlacementPlannerTest {
         return ClusterNode.newBuilder()
                 .setId("switch-" + number)
                 .setPeerAddress("host-" + number + ":1")
-                .setFailureDomain("rack-" + domain)
+                .setSite("rack-" + domain)
                 .addRoles(Role.SWITCH)
                 .addRoles(Role.SEQUENCER)
                 .build();

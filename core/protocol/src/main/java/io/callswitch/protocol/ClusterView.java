@@ -24,6 +24,11 @@ public interface ClusterView {
     /** Returns the members, lowest node id first. Empty until a node with an empty disk has caught up. */
     List<ClusterNode> getNodes();
 
+    /** Returns the members' sites and round trips, as of the last second. Any thread may call this. */
+    default Sites getSites() {
+        return Sites.EMPTY;
+    }
+
     /** Returns whether this node reaches a majority of the cluster's switch nodes. Takes constant time. */
     boolean isOnline();
 

@@ -73,6 +73,12 @@ public final class RaftReplication implements Replication {
     }
 
     @Override
+    public long getRoundTripMicros(String nodeId) {
+        Peer peer = exchange.getPeers().findPeer(nodeId);
+        return peer == null ? 0 : peer.getRoundTripMicros();
+    }
+
+    @Override
     public List<String> getPeerVoterIds() {
         return exchange.getLiveness().getVoterIds();
     }

@@ -34,6 +34,9 @@ public interface Replication {
     /** Returns whether this node and {@code nodeId} have recently received each other's heartbeats. True for the local node. */
     boolean isReachable(String nodeId);
 
+    /** Returns the shortest recent round trip to {@code nodeId}. It is 0 for the local node, and until the first measurement. */
+    long getRoundTripMicros(String nodeId);
+
     /** Returns the other nodes that vote in any local group. */
     List<String> getPeerVoterIds();
 

@@ -75,7 +75,7 @@ final class WarmUp {
                 .addAllRoles(NodeRole.toRoles(config.roles()))
                 .setPeerAddress(ANY_LOOPBACK_PORT.toString())
                 .setUrl("http://" + ANY_LOOPBACK_PORT)
-                .setFailureDomain(NAME)
+                .setSite(NAME)
                 .build();
         var tokens = List.of(TokenRegistry.createRecord(token, NAME, Principal.ALL_SCOPES, 0));
         try (FileDisk disk = FileDisk.open(config.dataDir())) {

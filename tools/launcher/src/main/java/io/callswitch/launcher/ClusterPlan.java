@@ -1,10 +1,9 @@
 package io.callswitch.launcher;
 
-import io.callswitch.server.config.NodeRole;
-import java.util.ArrayList;
-import java.util.Collections;
+import io.callswitch.launcher.NodeLayout.Location;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 
 /**
  * A cluster to create.
@@ -19,8 +18,6 @@ public record ClusterPlan(
     private static final int MAX_SHARD_COUNT = 4096;
 
     private static final String LOOPBACK_HOST = "127.0.0.1";
-    private static final int SEQUENCER_COUNT = 3;
-    private static final int SWITCH_COUNT_FOR_DEDICATED_SEQUENCERS = 24;
     private static final int MAX_NODES_PER_ROLE = 1000;
 
     public ClusterPlan {
@@ -29,48 +26,49 @@ public record ClusterPlan(
 
     /** Plans a cluster on the loopback address. Each node takes two ports, from {@code basePort + 1}. */
     public static ClusterPlan createLocal(int switchCount, int gatewayCount, int basePort) {
-        checkNodeCounts(switchCount, gatewayCount);
-        return createForHosts(
-                Collections.nCopies(switchCount, LOOPBACK_HOST),
-                Collections.nCopies(gatewayCount, LOOPBACK_HOST),
-                List.of(),
-                basePort);
+        return createLocal(switchCount, gatewayCount, basePort, List.of());
     }
 
-    /**
-     * Plans one node per listed host. Each node takes its host's next two ports, from {@code basePort + 1}. With no
-     * {@code sequencerHosts}, the first three gateways are the sequencers, or from 24 switch nodes on, separate
-     * processes on their hosts are.
-     */
+    /** Like {@link #createLocal(int, int, int)}. The nodes of each role take {@code siteNames} in turn. */
+    public static ClusterPlan createLocal(int switchCount, int gatewayCount, int basePort, List<String> siteNames) {
+        checkNodeCounts(switchCount, gatewayCount);
+        return createDefault(NodeLayout.planNodes(
+                listLocalLocations(switchCount, siteNames),
+                listLocalLocations(gatewayCount, siteNames),
+                List.of(),
+                basePort));
+    }
+
+    /** Plans one node per listed host, and each host is a site. Each node takes its host's next two ports, from {@code basePort + 1}. */
     public static ClusterPlan createForHosts(
             List<String> switchHosts, List<String> gatewayHosts, List<String> sequencerHosts, int basePort) {
+        return createForHosts(switchHosts, gatewayHosts, sequencerHosts, basePort, Map.of());
+    }
+
+    /** Like {@link #createForHosts(List, List, List, int)}. {@code sitesByHost} must be empty, or include every switch host. */
+    public static ClusterPlan createForHosts(
+            List<String> switchHosts,
+            List<String> gatewayHosts,
+            List<String> sequencerHosts,
+            int basePort,
+            Map<String, String> sitesByHost) {
         checkNodeCounts(switchHosts.size(), gatewayHosts.size());
-        List<String> dedicatedHosts = new ArrayList<>(sequencerHosts);
-        if (dedicatedHosts.isEmpty() && switchHosts.size() >= SWITCH_COUNT_FOR_DEDICATED_SEQUENCERS) {
-            for (int index = 0; index < SEQUENCER_COUNT; index++) {
-                dedicatedHosts.add(gatewayHosts.get(index % gatewayHosts.size()));
+        sitesByHost.forEach((host, site) -> {
+            if (!switchHosts.contains(host) && !gatewayHosts.contains(host) && !sequencerHosts.contains(host)) {
+                throw new LaunchException("The host %s of site %s has no node.".formatted(host, site));
+            }
+        });
+        for (String host : switchHosts) {
+            if (!sitesByHost.isEmpty() && !sitesByHost.containsKey(host)) {
+                throw new LaunchException(
+                        "The switch host " + host + " is in no site. Name a site for all or for none.");
             }
         }
-        List<NodePlan> nodes = new ArrayList<>();
-        for (int index = 0; index < switchHosts.size(); index++) {
-            addNode(nodes, "switch-" + (index + 1), List.of(NodeRole.SWITCH), switchHosts.get(index), basePort);
-        }
-        for (int index = 0; index < gatewayHosts.size(); index++) {
-            boolean isSequencer = dedicatedHosts.isEmpty() && index < SEQUENCER_COUNT;
-            List<NodeRole> roles =
-                    isSequencer ? List.of(NodeRole.GATEWAY, NodeRole.SEQUENCER) : List.of(NodeRole.GATEWAY);
-            addNode(nodes, "gateway-" + (index + 1), roles, gatewayHosts.get(index), basePort);
-        }
-        for (int index = 0; index < dedicatedHosts.size(); index++) {
-            addNode(
-                    nodes,
-                    "sequencer-" + (index + 1),
-                    List.of(NodeRole.SEQUENCER),
-                    dedicatedHosts.get(index),
-                    basePort);
-        }
-        return new ClusterPlan(
-                List.copyOf(nodes), DEFAULT_SHARD_COUNT, new TlsPlan.Disabled(), Map.of(), DEFAULT_LOOPBACK_HEAP_SCALE);
+        return createDefault(NodeLayout.planNodes(
+                listLocations(switchHosts, sitesByHost),
+                listLocations(gatewayHosts, sitesByHost),
+                listLocations(sequencerHosts, sitesByHost),
+                basePort));
     }
 
     public ClusterPlan withShardCount(int shardCount) {
@@ -89,14 +87,22 @@ public record ClusterPlan(
         return new ClusterPlan(nodes, shardCount, tls, settings, loopbackHeapScale);
     }
 
-    private static void addNode(List<NodePlan> nodes, String id, List<NodeRole> roles, String host, int basePort) {
-        int httpPort = basePort
-                + 1
-                + 2
-                        * (int) nodes.stream()
-                                .filter(node -> node.host().equals(host))
-                                .count();
-        nodes.add(new NodePlan(id, roles, host, httpPort, httpPort + 1, NodePlan.getDefaultFailureDomain(id, host)));
+    private static ClusterPlan createDefault(List<NodePlan> nodes) {
+        return new ClusterPlan(
+                nodes, DEFAULT_SHARD_COUNT, new TlsPlan.Disabled(), Map.of(), DEFAULT_LOOPBACK_HEAP_SCALE);
+    }
+
+    private static List<Location> listLocalLocations(int nodeCount, List<String> siteNames) {
+        return IntStream.range(0, nodeCount)
+                .mapToObj(index -> new Location(
+                        LOOPBACK_HOST, siteNames.isEmpty() ? null : siteNames.get(index % siteNames.size())))
+                .toList();
+    }
+
+    private static List<Location> listLocations(List<String> hosts, Map<String, String> sitesByHost) {
+        return hosts.stream()
+                .map(host -> new Location(host, sitesByHost.get(host)))
+                .toList();
     }
 
     private static void checkNodeCounts(int switchCount, int gatewayCount) {

@@ -1,5 +1,6 @@
 package io.callswitch.launcher;
 
+import io.callswitch.protocol.Sites;
 import io.callswitch.protocol.proto.ClusterNode;
 import io.callswitch.server.config.NodeConfig;
 import io.callswitch.server.config.NodeRole;
@@ -10,9 +11,9 @@ import java.util.List;
  * One node to create.
  *
  * @param host the name or address at which clients and other nodes reach it
- * @param failureDomain the machine, rack or zone; a shard's replicas go to distinct ones
+ * @param site the machine, rack, zone or region; a group's voters go to distinct ones
  */
-public record NodePlan(String id, List<NodeRole> roles, String host, int httpPort, int peerPort, String failureDomain) {
+public record NodePlan(String id, List<NodeRole> roles, String host, int httpPort, int peerPort, String site) {
     public NodePlan {
         if (!NodeConfig.isValidNodeId(id)) {
             throw new LaunchException("The node id \"" + id + "\" " + NodeConfig.NODE_ID_RULE + ".");
@@ -27,6 +28,9 @@ public record NodePlan(String id, List<NodeRole> roles, String host, int httpPor
         } catch (IllegalArgumentException exception) {
             throw new LaunchException("Invalid address of node " + id + ": " + exception.getMessage(), exception);
         }
+        if (!site.matches(Sites.NAME_PATTERN)) {
+            throw new LaunchException("The site \"%s\" of node %s must be %s.".formatted(site, id, Sites.NAME_RULE));
+        }
     }
 
     HostPort getHttpAddress() {
@@ -38,8 +42,13 @@ public record NodePlan(String id, List<NodeRole> roles, String host, int httpPor
     }
 
     /** Returns the host, or the node's own id on a loopback address, where all nodes share one machine. */
-    public static String getDefaultFailureDomain(String id, String host) {
+    public static String getDefaultSite(String id, String host) {
         return isLoopbackHost(host) ? id : host;
+    }
+
+    /** Returns whether the site is an operator's name, and not the default. */
+    public boolean hasNamedSite() {
+        return Sites.isNamed(site, id, getPeerAddress().toString());
     }
 
     boolean isLoopback() {
@@ -57,7 +66,7 @@ public record NodePlan(String id, List<NodeRole> roles, String host, int httpPor
                 .addAllRoles(NodeRole.toRoles(roles))
                 .setPeerAddress(getPeerAddress().toString())
                 .setUrl((tls ? "https://" : "http://") + getHttpAddress())
-                .setFailureDomain(failureDomain)
+                .setSite(site)
                 .build();
     }
 }

@@ -31,6 +31,30 @@ class ClusterInitializerTest {
     }
 
     @Test
+    void putsOneSequencerInEachSite() {
+        var sitesByHost = Map.of("s1", "a", "s2", "b", "s3", "c", "g1", "a", "g2", "a", "g3", "b");
+        ClusterPlan plan = ClusterPlan.createForHosts(
+                List.of("s1", "s2", "s3"), List.of("g1", "g2", "g3"), List.of(), 7400, sitesByHost);
+
+        assertThat(getSequencerIds(plan)).containsExactly("gateway-1", "gateway-3", "sequencer-1");
+        assertThat(plan.nodes().getLast())
+                .isEqualTo(new NodePlan("sequencer-1", List.of(NodeRole.SEQUENCER), "s3", 7403, 7404, "c"));
+        assertThat(ClusterPlan.createLocal(24, 4, 7400, List.of("a", "b", "c")).nodes())
+                .filteredOn(node -> node.roles().contains(NodeRole.SEQUENCER))
+                .map(NodePlan::site)
+                .containsExactly("a", "b", "c");
+    }
+
+    @Test
+    void refusesSitesThatOmitASwitchHostOrNameAnUnknownHost() {
+        List<String> hosts = List.of("s1", "s2");
+        assertThatThrownBy(() -> ClusterPlan.createForHosts(hosts, hosts, List.of(), 7400, Map.of("s1", "a")))
+                .hasMessageContaining("s2 is in no site");
+        assertThatThrownBy(() -> ClusterPlan.createForHosts(hosts, hosts, List.of(), 7400, Map.of("s9", "a")))
+                .hasMessageContaining("s9 of site a has no node");
+    }
+
+    @Test
     void refusesRemoteHostsWithoutTlsAndWritesNothing() {
         assertThatThrownBy(() -> ClusterInitializer.initialize(REMOTE_PLAN, root))
                 .hasMessageContainingAll("a.example", "TLS");

@@ -6,6 +6,7 @@ import io.callswitch.replication.proto.GroupMember;
 import io.callswitch.replication.proto.Heartbeat;
 import io.callswitch.runtime.Environment;
 import io.callswitch.runtime.Network;
+import io.callswitch.runtime.Scheduler;
 import java.util.Collection;
 import java.util.List;
 import org.slf4j.Logger;
@@ -30,6 +31,7 @@ public final class Liveness implements Network.ConnectionListener {
     private static final int EXTENSION_DURATION_TICKS = 100;
 
     private final String localNodeId;
+    private final Scheduler scheduler;
     private final Timing timing;
     private final PeerTable peers;
     private final PeerOutbox outbox;
@@ -51,6 +53,7 @@ public final class Liveness implements Network.ConnectionListener {
             LeaderDirectory directory,
             Runnable changeListener) {
         this.localNodeId = environment.nodeId();
+        this.scheduler = environment.scheduler();
         this.timing = timing;
         this.peers = peers;
         this.outbox = outbox;
@@ -167,6 +170,7 @@ public final class Liveness implements Network.ConnectionListener {
         if (peer.confirmedAnnouncementVersion != directory.getVersion()) {
             heartbeat.setAnnouncement(directory.createAnnouncement());
         }
+        peer.roundTrip.addTimes(heartbeat, scheduler.getMonotonicMicros());
         return heartbeat;
     }
 
@@ -195,6 +199,7 @@ public final class Liveness implements Network.ConnectionListener {
         peer.requestedIntervalTicks = heartbeat.getRequestedIntervalTicks();
         peer.replacementPending = heartbeat.getReplacementPending();
         peer.acknowledgesLocalNode = heartbeat.getAcknowledgedIncarnation() == incarnation;
+        peer.roundTrip.handleHeartbeat(heartbeat, peer.acknowledgesLocalNode, scheduler.getMonotonicMicros());
         peer.confirmedAnnouncementVersion = peer.acknowledgesLocalNode ? heartbeat.getReceivedAnnouncementVersion() : 0;
         if (heartbeat.getAnnouncement().getVersion() > peer.announcementVersion) {
             changed |= directory.replaceAnnouncement(peer, heartbeat.getAnnouncement());

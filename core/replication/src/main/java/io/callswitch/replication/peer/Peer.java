@@ -26,6 +26,7 @@ public final class Peer {
     Int2LongMap ledTerms = Int2LongMaps.EMPTY_MAP;
     final IntSet startingGroupIds = new IntOpenHashSet();
     final ClusterClock.Samples clockSamples = new ClusterClock.Samples();
+    final RoundTrip roundTrip = new RoundTrip();
 
     // What this node needs of the peer.
     boolean clusterNode;
@@ -64,6 +65,11 @@ public final class Peer {
     /** Returns whether the peer has opened its groups, and heartbeats arrive in both directions. */
     public boolean isReachable() {
         return reachable;
+    }
+
+    /** Returns the shortest recent round trip of a heartbeat, or 0 before the first one. */
+    public long getRoundTripMicros() {
+        return roundTrip.getMicros();
     }
 
     /** Returns a number that rises whenever the peer becomes reachable, possibly after a restart or lost messages. */

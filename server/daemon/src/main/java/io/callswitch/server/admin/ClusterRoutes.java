@@ -3,6 +3,7 @@ package io.callswitch.server.admin;
 import io.callswitch.controller.ClusterAdmin;
 import io.callswitch.controller.ClusterStatus;
 import io.callswitch.protocol.Result;
+import io.callswitch.protocol.Sites;
 import io.callswitch.protocol.proto.ClusterNode;
 import io.callswitch.protocol.proto.Scope;
 import io.callswitch.runtime.Scheduler;
@@ -80,10 +81,11 @@ public record ClusterRoutes(Scheduler core, ClusterAdmin admin, String clusterId
         if (!NodeConfig.isValidNodeId(nodeId)) {
             throw RequestFields.createProblem("The node id", NodeConfig.NODE_ID_RULE);
         }
-        var fields =
-                new RequestFields(exchange.readJsonObject(), List.of("roles", "peer_address", "url", "failure_domain"));
-        String failureDomain = fields.hasField("failure_domain")
-                ? fields.requireString("failure_domain", "\\p{Print}{1,255}", "1 to 255 printable ASCII characters")
+        var fields = new RequestFields(
+                exchange.readJsonObject(), List.of("roles", "peer_address", "url", "site", "failure_domain"));
+        String siteField = fields.hasField("site") ? "site" : "failure_domain";
+        String site = fields.hasField(siteField)
+                ? fields.requireString(siteField, Sites.NAME_PATTERN, Sites.NAME_RULE)
                 : nodeId;
         return ClusterNode.newBuilder()
                 .setId(nodeId)
@@ -91,7 +93,7 @@ public record ClusterRoutes(Scheduler core, ClusterAdmin admin, String clusterId
                 .setPeerAddress(parsePeerAddress(fields).toString())
                 .setUrl(fields.requireString(
                         "url", "https?://[\\w.:\\[\\]-]{1,300}", "http://host:port or https://host:port"))
-                .setFailureDomain(failureDomain)
+                .setSite(site)
                 .build();
     }
 
@@ -132,7 +134,8 @@ public record ClusterRoutes(Scheduler core, ClusterAdmin admin, String clusterId
         }
         generator.writeStringProperty("url", node.getUrl());
         generator.writeStringProperty("peer_address", node.getPeerAddress());
-        generator.writeStringProperty("failure_domain", node.getFailureDomain());
+        generator.writeStringProperty("site", Sites.getSite(node));
+        generator.writeStringProperty("failure_domain", Sites.getSite(node));
         generator.writeBooleanProperty("drained", node.getDrained());
         generator.writeNumberProperty("call_count", status.callCount());
         generator.writeNumberProperty("owned_shard_count", status.ownedShardCount());

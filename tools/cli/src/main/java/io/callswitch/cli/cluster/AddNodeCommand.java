@@ -63,8 +63,11 @@ public final class AddNodeCommand implements Runnable {
             description = "Its HTTP port; the peer port is the next. Default: after the host's other nodes.")
     private @Nullable Integer port;
 
-    @Option(names = "--failure-domain", paramLabel = "NAME", description = "Its rack or zone. Default: its host.")
-    private @Nullable String failureDomain;
+    @Option(
+            names = {"--site", "--failure-domain"},
+            paramLabel = "NAME",
+            description = "Its zone or region. Default: the site of its host.")
+    private @Nullable String site;
 
     @ArgGroup(exclusive = false)
     private @Nullable CertificateOptions certificate;
@@ -86,7 +89,7 @@ public final class AddNodeCommand implements Runnable {
                 host,
                 httpPort,
                 httpPort + 1,
-                Objects.requireNonNullElse(failureDomain, NodePlan.getDefaultFailureDomain(nodeId, host)));
+                Objects.requireNonNullElse(site, NodePlan.getDefaultSite(nodeId, host)));
         TlsFiles providedFiles = certificate == null ? null : certificate.toTlsFiles(cluster);
         // An earlier attempt may have written the directory and then failed to reach the cluster.
         Optional<ClusterFile.Node> listedNode = cluster.nodes().stream()
@@ -109,8 +112,8 @@ public final class AddNodeCommand implements Runnable {
                                     node.url(),
                                     "peer_address",
                                     node.peerAddress(),
-                                    "failure_domain",
-                                    plan.failureDomain()))
+                                    "site",
+                                    plan.site()))
                     .join();
             TrunkFiles.updateNodes(connection.getClusterFile(), output);
             output.printResult(

@@ -29,12 +29,23 @@ final class HostOptions {
             split = ",",
             paramLabel = "HOST",
             showDefaultValue = Visibility.NEVER,
-            description = "The hosts of the sequencers, if not those of the first three gateways.")
+            description = "The hosts of the sequencers, if not those of three gateways, in distinct sites.")
     private List<String> sequencerHosts = new ArrayList<>();
+
+    @Option(
+            names = "--site",
+            paramLabel = "NAME=HOST,...",
+            showDefaultValue = Visibility.NEVER,
+            description = "A zone or region and its hosts. Repeat it for each site. Default: each host is a site.")
+    private List<String> sites = new ArrayList<>();
 
     ClusterPlan createPlan(int basePort) {
         return ClusterPlan.createForHosts(
-                stripAll(switchHosts), stripAll(gatewayHosts), stripAll(sequencerHosts), basePort);
+                stripAll(switchHosts),
+                stripAll(gatewayHosts),
+                stripAll(sequencerHosts),
+                basePort,
+                SiteOptions.parseSites(sites));
     }
 
     private static List<String> stripAll(List<String> hosts) {
