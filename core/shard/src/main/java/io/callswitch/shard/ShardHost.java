@@ -5,6 +5,7 @@ import io.callswitch.protocol.ClusterView;
 import io.callswitch.protocol.proto.DirectiveAck;
 import io.callswitch.protocol.proto.ProgressReport;
 import io.callswitch.protocol.proto.ShardOwnership;
+import io.callswitch.protocol.wire.WireWriter;
 import io.callswitch.replication.ReplicatedLog;
 import io.callswitch.replication.Replication;
 import io.callswitch.replication.StateMachine;
@@ -26,7 +27,6 @@ import io.callswitch.shard.publication.FeedChannel;
 import io.callswitch.shard.routing.Attempt;
 import io.callswitch.shard.routing.LocalShards;
 import io.callswitch.shard.routing.Reply;
-import io.callswitch.shard.stage.Lanes;
 import io.callswitch.shard.state.ShardState;
 import io.callswitch.shard.trunk.TrunkEndpoint;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
@@ -37,6 +37,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The switch role of one node: creates its shards' state machines, and dispatches messages and ticks to their owners. */
 public final class ShardHost implements StateMachine.Factory {
+    private static final int INITIAL_BUFFER_BYTES = 2048;
+
     private final SwitchContext node;
     private final Int2ObjectMap<ShardReplica> replicas = new Int2ObjectLinkedOpenHashMap<>();
     private final Int2ObjectMap<ShardOwner> owners = new Int2ObjectLinkedOpenHashMap<>();
@@ -50,7 +52,7 @@ public final class ShardHost implements StateMachine.Factory {
             DiskBudget diskBudget,
             ShardSettings settings) {
         Scheduler scheduler = environment.scheduler();
-        var lanes = new Lanes(scheduler);
+
         var actionClock = new ActionClock(scheduler, replication);
         node = new SwitchContext(
                 environment.nodeId(),
@@ -60,23 +62,17 @@ public final class ShardHost implements StateMachine.Factory {
                 environment.network().getFormats(),
                 settings,
                 new OwnerCounters(environment, replication),
-                lanes,
-                new ShardStages(scheduler, lanes, actionClock),
+                new WireWriter(INITIAL_BUFFER_BYTES),
+                new WireWriter(INITIAL_BUFFER_BYTES),
+                new ShardStages(scheduler, actionClock),
                 actionClock,
                 new JoinChannel(
                         environment,
                         replication,
-                        lanes,
                         (senderId, message) ->
                                 runOnOwner(message.shard(), owner -> owner.handleJoinMessage(senderId, message))),
                 new TrunkEndpoint(
-                        environment,
-                        replication,
-                        cluster,
-                        requests.getRouter(),
-                        settings,
-                        lanes,
-                        new TrunkDispatcher()),
+                        environment, replication, cluster, requests.getRouter(), settings, new TrunkDispatcher()),
                 new FeedChannel(
                         environment,
                         replication,

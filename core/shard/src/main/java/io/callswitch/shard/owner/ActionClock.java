@@ -15,7 +15,6 @@ public final class ActionClock {
         this.replication = replication;
     }
 
-    /** A lane must not call this. */
     public void readClocks() {
         wallMicros = replication.getClusterTimeMicros();
         monotonicMicros = scheduler.getMonotonicMicros();

@@ -67,7 +67,7 @@ final class CallTimers {
         }
         if (wallMicros <= horizonMicros) {
             deadlines.add(new Deadline(wallMicros, callNumber));
-            node.runEffect(() -> scheduleIfImminent(wallMicros, node.getWallMicros()));
+            scheduleIfImminent(wallMicros, node.getWallMicros());
         }
     }
 

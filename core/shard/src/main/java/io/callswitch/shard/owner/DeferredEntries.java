@@ -4,7 +4,7 @@ import com.google.protobuf.ByteString;
 import io.callswitch.protocol.wire.WireReader;
 import io.callswitch.protocol.wire.WireWriter;
 import io.callswitch.runtime.Scheduler;
-import io.callswitch.shard.stage.Stage;
+import io.callswitch.shard.owner.task.Stage;
 import io.callswitch.shard.state.ShardState;
 import io.callswitch.shard.state.WireEntry;
 import java.util.function.Supplier;
@@ -20,8 +20,6 @@ final class DeferredEntries {
 
     /** A replica that catches up applies a batch of this size at once, so that the log's limit on a cycle holds. */
     private static final int MAX_BYTES = 4 * BATCH_BYTES;
-
-    private static final int APPLIED_BYTES_PER_MICROSECOND = 100;
 
     private final Scheduler scheduler;
     private final long timeoutMicros;
@@ -44,7 +42,7 @@ final class DeferredEntries {
         if (entries.getSizeBytes() >= MAX_BYTES) {
             applyEntries();
         } else if (previousBytes < BATCH_BYTES && entries.getSizeBytes() >= BATCH_BYTES) {
-            requestApply();
+            job.requestRun();
         } else if (previousBytes == 0) {
             deadlineMicros = scheduler.getMonotonicMicros() + timeoutMicros;
         }
@@ -52,7 +50,7 @@ final class DeferredEntries {
 
     void checkTimeout(long nowMicros) {
         if (nowMicros >= deadlineMicros) {
-            requestApply();
+            job.requestRun();
         }
     }
 
@@ -70,9 +68,5 @@ final class DeferredEntries {
         }
         entries.clear();
         deadlineMicros = Long.MAX_VALUE;
-    }
-
-    private void requestApply() {
-        job.requestRun(1 + entries.getSizeBytes() / APPLIED_BYTES_PER_MICROSECOND);
     }
 }

@@ -31,7 +31,7 @@ record OwnerRepairs(SwitchContext node, Proposer proposer, CallLocks locks, Trun
     public void runIfLeader(Runnable task) {
         proposer.confirmLeadership(confirmed -> {
             if (confirmed) {
-                node.runEffect(task);
+                task.run();
             }
         });
     }
@@ -40,7 +40,7 @@ record OwnerRepairs(SwitchContext node, Proposer proposer, CallLocks locks, Trun
     public void runAfterProposals(Runnable task) {
         proposer.runAfterProposals(applied -> {
             if (applied) {
-                node.runEffect(task);
+                task.run();
             }
         });
     }

@@ -33,6 +33,7 @@ import io.callswitch.shard.owner.signal.ReleaseWaits;
 import io.callswitch.shard.owner.signal.SignalHandler;
 import io.callswitch.shard.owner.signal.TrunkLegs;
 import io.callswitch.shard.owner.task.RequestTask;
+import io.callswitch.shard.owner.task.Stage;
 import io.callswitch.shard.owner.task.TaskQueue;
 import io.callswitch.shard.proto.CallRead;
 import io.callswitch.shard.proto.Control;
@@ -42,7 +43,6 @@ import io.callswitch.shard.reconciliation.ShardReconciler;
 import io.callswitch.shard.routing.Attempt;
 import io.callswitch.shard.routing.Reply;
 import io.callswitch.shard.routing.ShardRequest;
-import io.callswitch.shard.stage.Stage;
 import io.callswitch.shard.state.JoinStep;
 import io.callswitch.shard.state.ShardState;
 import io.callswitch.shard.state.WireChange;
@@ -52,7 +52,6 @@ import java.util.function.Consumer;
 /** Everything that a shard's leader does during one epoch. None of its state outlives that epoch. */
 public final class ShardOwner {
     private static final int LEG_PROBES_PER_RETENTION = 4;
-    private static final int ESTIMATED_APPLY_MICROS = 5;
 
     private final SwitchContext node;
     private final ShardState state;
@@ -94,8 +93,7 @@ public final class ShardOwner {
         trunkLegs = new TrunkLegs(node, proposer, tasks, locks);
         legProbes = new LegProbes(node, proposer);
         proposer.getInFlightBudget()
-                .setResumeListener(
-                        () -> node.runEffect(() -> node.scheduler().runAtCycleEnd(this::resumeTimersAndTasks)));
+                .setResumeListener(() -> node.scheduler().runAtCycleEnd(this::resumeTimersAndTasks));
         publisher = new ShardPublisher(
                 node.scheduler(),
                 node.feed(),
@@ -241,7 +239,7 @@ public final class ShardOwner {
             publisher.publishEntry(previousEventIndex, publicationIndex, entry);
             node.counters().recordCommit(proposal.timeMicros, entry.getEventCount());
         }
-        applyJob.requestRun(ESTIMATED_APPLY_MICROS);
+        applyJob.requestRun();
     }
 
     void applyCommittedEntries() {
@@ -267,7 +265,7 @@ public final class ShardOwner {
             onControlApplied(entry.getControl());
         }
         if (!proposal.directives.isEmpty()) {
-            node.runEffect(() -> trunkLegs.sendNewDirectives(proposal.directives));
+            trunkLegs.sendNewDirectives(proposal.directives);
         }
         proposal.runCallbacks(true);
         proposer.getInFlightBudget().releaseBytes(proposal.retainedBytes);
@@ -276,7 +274,7 @@ public final class ShardOwner {
     private void onControlApplied(Control control) {
         proposer.onControlApplied(control);
         if (control.hasStartedGeneration()) {
-            node.runEffect(() -> trunkLegs.reconcileLegs(_ -> true));
+            trunkLegs.reconcileLegs(_ -> true);
         }
     }
 

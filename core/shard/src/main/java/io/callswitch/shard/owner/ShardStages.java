@@ -1,10 +1,9 @@
 package io.callswitch.shard.owner;
 
 import io.callswitch.runtime.Scheduler;
-import io.callswitch.shard.stage.Lanes;
-import io.callswitch.shard.stage.Stage;
+import io.callswitch.shard.owner.task.Stage;
 
-/** The three stages in which a node's shards do nearly all of their work. See journal/parallel-stages.md. */
+/** The three stages in which a loop's shards do nearly all of their work. */
 public final class ShardStages {
     /** Owners turn their queued tasks into entries, at the end of a cycle. */
     public final Stage decision;
@@ -18,12 +17,12 @@ public final class ShardStages {
     private final Scheduler scheduler;
     private final ActionClock clock;
 
-    public ShardStages(Scheduler scheduler, Lanes lanes, ActionClock clock) {
+    public ShardStages(Scheduler scheduler, ActionClock clock) {
         this.scheduler = scheduler;
         this.clock = clock;
-        decision = new Stage(lanes, () -> scheduler.runAtCycleEnd(this::runDecision));
-        ownerApply = new Stage(lanes, () -> scheduler.runAfterFlush(this::runOwnerApply));
-        followerApply = new Stage(lanes, () -> {});
+        decision = new Stage(() -> scheduler.runAtCycleEnd(this::runDecision));
+        ownerApply = new Stage(() -> scheduler.runAfterFlush(this::runOwnerApply));
+        followerApply = new Stage(() -> {});
     }
 
     public void requestFollowerApply() {

@@ -1,6 +1,7 @@
 package io.callswitch.shard.owner;
 
 import io.callswitch.protocol.ClusterView;
+import io.callswitch.protocol.wire.WireWriter;
 import io.callswitch.replication.Replication;
 import io.callswitch.runtime.PeerFormats;
 import io.callswitch.runtime.Scheduler;
@@ -8,7 +9,6 @@ import io.callswitch.shard.ShardSettings;
 import io.callswitch.shard.owner.budget.NodeBudget;
 import io.callswitch.shard.owner.join.JoinChannel;
 import io.callswitch.shard.publication.FeedChannel;
-import io.callswitch.shard.stage.Lanes;
 import io.callswitch.shard.trunk.TrunkEndpoint;
 
 /** What all shard owners of one node share. */
@@ -20,7 +20,8 @@ public record SwitchContext(
         PeerFormats formats,
         ShardSettings settings,
         OwnerCounters counters,
-        Lanes lanes,
+        WireWriter eventBuffer,
+        WireWriter entryBuffer,
         ShardStages stages,
         ActionClock actionClock,
         JoinChannel joins,
@@ -42,11 +43,6 @@ public record SwitchContext(
     }
 
     public void incrementCounter(OwnerCounters.Name name) {
-        runEffect(() -> counters.incrementCounter(name));
-    }
-
-    /** Any code that a stage can reach must change what is outside its shard through this method. See {@link Lanes}. */
-    public void runEffect(Runnable effect) {
-        lanes.runEffect(effect);
+        counters.incrementCounter(name);
     }
 }

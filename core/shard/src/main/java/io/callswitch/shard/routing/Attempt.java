@@ -8,11 +8,6 @@ public interface Attempt {
 
     void sendReply(Reply reply);
 
-    /** Does the part of {@link #sendReply} that any thread can do, and returns the rest. */
-    default Runnable prepareReply(Reply reply) {
-        return () -> sendReply(reply);
-    }
-
     /** Replies that the attempt had no effect, because this node does not serve the shard. */
     void sendRedirect();
 

@@ -27,7 +27,6 @@ import io.callswitch.shard.proto.TrunkProgress;
 import io.callswitch.shard.routing.Attempt;
 import io.callswitch.shard.routing.Outbox;
 import io.callswitch.shard.routing.RequestRouter;
-import io.callswitch.shard.stage.Lanes;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -65,7 +64,7 @@ public final class TrunkEndpoint {
     private final TrunkSignals signals;
     private final DirectiveBatches batches;
     private final ShardSettings settings;
-    private final Lanes lanes;
+
     private final Owners owners;
     private final Outbox<TrunkMessage.Builder> outbox;
     private final TrunkLinks links;
@@ -88,7 +87,6 @@ public final class TrunkEndpoint {
             ClusterView cluster,
             RequestRouter router,
             ShardSettings settings,
-            Lanes lanes,
             Owners owners) {
         this.nodeId = environment.nodeId();
         this.scheduler = environment.scheduler();
@@ -96,7 +94,7 @@ public final class TrunkEndpoint {
         this.network = environment.network();
         this.cluster = cluster;
         this.settings = settings;
-        this.lanes = lanes;
+
         this.owners = owners;
         this.batches = new DirectiveBatches(scheduler, settings.resendMicros());
         this.outbox = new Outbox<>(
@@ -387,12 +385,7 @@ public final class TrunkEndpoint {
 
     private Trunk getTrunk(String name) {
         Trunk tracked = trunks.get(name);
-        if (tracked != null) {
-            return tracked;
-        }
-        var created = new Trunk(name, untrackedInactiveMicros);
-        lanes.runEffect(() -> trunks.putIfAbsent(name, created));
-        return created;
+        return tracked != null ? tracked : trunks.computeIfAbsent(name, _ -> new Trunk(name, untrackedInactiveMicros));
     }
 
     /** The node's shard owners. */

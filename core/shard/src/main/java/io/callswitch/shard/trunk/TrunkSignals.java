@@ -78,14 +78,9 @@ final class TrunkSignals {
         return (signal.getType() == Signal.Type.SPEECH ? reduced.clearType() : reduced).build();
     }
 
-    /** The result sends the acknowledgment and subtracts {@code releasedBytes} from {@link #pendingBytes}. */
-    private Runnable prepareAck(String peerId, SignalAck.Builder builder, int releasedBytes) {
+    private void sendAck(String peerId, SignalAck.Builder builder) {
         SignalAck ack = builder.build();
-        int ackBytes = ack.getSerializedSize();
-        return () -> {
-            pendingBytes -= releasedBytes;
-            outbox.obtainBuilder(peerId, ackBytes).addSignalAcks(ack);
-        };
+        outbox.obtainBuilder(peerId, ack.getSerializedSize()).addSignalAcks(ack);
     }
 
     private final class LocalAttempt implements Attempt {
@@ -102,13 +97,6 @@ final class TrunkSignals {
         @Override
         public ShardRequest getRequest() {
             return request;
-        }
-
-        @Override
-        public Runnable prepareReply(Reply reply) {
-            return reply instanceof Reply.SignalSaved
-                    ? prepareAck(peerId, createConfirmation(), sizeBytes)
-                    : () -> sendReply(reply);
         }
 
         @Override
@@ -133,14 +121,13 @@ final class TrunkSignals {
             if (reply instanceof Reply.Failed(Problem problem)) {
                 handleFailure(problem);
             } else {
-                prepareAck(peerId, createConfirmation(), 0).run();
+                sendAck(peerId, createConfirmation());
             }
         }
 
         private void handleFailure(Problem failure) {
             switch (failure.code().getOutcome()) {
-                case REJECTED, EXPIRED ->
-                    prepareAck(peerId, createRejection(), 0).run();
+                case REJECTED, EXPIRED -> sendAck(peerId, createRejection());
                 // The trunk resends what is unconfirmed.
                 case REFUSED, UNKNOWN -> {}
             }

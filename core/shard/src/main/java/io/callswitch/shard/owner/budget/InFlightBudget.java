@@ -30,7 +30,7 @@ public final class InFlightBudget {
         return bytes;
     }
 
-    /** {@code listener} runs, possibly in a lane, each time that {@link #hasCapacity} becomes true. */
+    /** {@code listener} runs each time that {@link #hasCapacity} becomes true. */
     public void setResumeListener(Runnable listener) {
         resumeListener = listener;
     }

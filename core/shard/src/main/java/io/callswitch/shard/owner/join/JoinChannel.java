@@ -9,9 +9,7 @@ import io.callswitch.runtime.Network;
 import io.callswitch.runtime.Scheduler;
 import io.callswitch.shard.proto.JoinBatch;
 import io.callswitch.shard.routing.Outbox;
-import io.callswitch.shard.stage.Lanes;
 import java.util.function.BiConsumer;
-import org.jspecify.annotations.Nullable;
 
 /** Sends the messages between shard owners. */
 public final class JoinChannel {
@@ -19,14 +17,13 @@ public final class JoinChannel {
 
     private final Replication replication;
     private final Scheduler scheduler;
-    private final Lanes lanes;
+
     private final Outbox<WireWriter> outbox;
 
-    public JoinChannel(
-            Environment environment, Replication replication, Lanes lanes, BiConsumer<String, JoinMessage> handler) {
+    public JoinChannel(Environment environment, Replication replication, BiConsumer<String, JoinMessage> handler) {
         this.replication = replication;
         this.scheduler = environment.scheduler();
-        this.lanes = lanes;
+
         Network network = environment.network();
         this.outbox = new Outbox<>(
                 environment.scheduler(),
@@ -43,22 +40,17 @@ public final class JoinChannel {
 
     /** Sends {@code message} to the leader of its shard, or drops it if none is known. */
     public void sendToOwner(JoinMessage message) {
-        ByteString encoded = JoinCodec.encodeMessage(message);
-        lanes.runEffect(() -> queueMessage(replication.getLeaderId(message.shard()), message, encoded));
+        String ownerId = replication.getLeaderId(message.shard());
+        if (ownerId != null) {
+            sendToNode(ownerId, message);
+        }
     }
 
     /** Keeps no reference to the memory of {@code message}. */
     void sendToNode(String nodeId, JoinMessage message) {
         ByteString encoded = JoinCodec.encodeMessage(message);
-        lanes.runEffect(() -> queueMessage(nodeId, message, encoded));
-    }
-
-    /** A join's events do not wait for the messages after its decision, so those share the next round's write and wake-up. */
-    private void queueMessage(@Nullable String nodeId, JoinMessage message, ByteString encoded) {
-        if (nodeId == null) {
-            return;
-        }
         Runnable addToBatch = () -> outbox.obtainBuilder(nodeId, encoded.size()).appendBytes(encoded);
+        // A join's events do not wait for the messages after its decision, so those share the next round's write.
         if (message instanceof JoinMessage.Commit || message instanceof JoinMessage.Committed) {
             scheduler.runAtRoundEnd(addToBatch);
         } else {

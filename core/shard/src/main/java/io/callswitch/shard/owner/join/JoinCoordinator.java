@@ -241,11 +241,6 @@ public final class JoinCoordinator {
         }
 
         @Override
-        public int estimateMicros() {
-            return 60;
-        }
-
-        @Override
         public void onNotServed() {
             abortJoin(RequestTask::onNotServed);
         }

@@ -1,7 +1,5 @@
 package io.callswitch.shard.owner.proposal;
 
-import com.google.protobuf.ByteString;
-import com.google.protobuf.UnsafeByteOperations;
 import io.callswitch.calls.CallContext;
 import io.callswitch.calls.Transition;
 import io.callswitch.calls.WireCall;
@@ -39,10 +37,8 @@ import io.callswitch.shard.trunk.TrunkEndpoint;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -64,12 +60,9 @@ public final class Proposer implements CallContext {
     private final List<TransactionId> finishedTransactions = new ArrayList<>();
     private final OwnerClock clock;
 
-    /** A lane must not use the scheduler's generator. */
-    private final RandomGenerator random;
-
     private boolean recovering;
     private long lastCallNumber;
-    private int deferredBytes;
+
     private long proposedPublishedIndex;
     private Cleanup.@Nullable Builder cleanup;
 
@@ -84,7 +77,7 @@ public final class Proposer implements CallContext {
         this.liveness = new LegLiveness(node, state, Generation.ofTerm(epoch).number(), signalProgress);
         this.lastCallNumber = state.getCalls().getLastCallNumber();
         this.recovering = state.getGenerations().isRecovering(epoch);
-        this.random = new SplittableRandom(node.scheduler().getRandom().nextLong());
+
         this.clock = new OwnerClock(node, state);
     }
 
@@ -162,14 +155,17 @@ public final class Proposer implements CallContext {
 
     @Override
     public WireWriter getEventBuffer() {
-        return node.lanes().getEventBuffer();
+        return node.eventBuffer();
     }
 
     @Override
     public String allocateCallId() {
         if (lastCallNumber == 0) {
-            lastCallNumber =
-                    CounterRange.CALL_NUMBERS.chooseBase(/* highestValue= */ 0, /* lead= */ 0, getNowMicros(), random);
+            lastCallNumber = CounterRange.CALL_NUMBERS.chooseBase(
+                    /* highestValue= */ 0,
+                    /* lead= */ 0,
+                    getNowMicros(),
+                    node.scheduler().getRandom());
         }
         return CallIds.formatCallId(state.getShard(), ++lastCallNumber);
     }
@@ -201,7 +197,7 @@ public final class Proposer implements CallContext {
 
     public void requestResumeCallback() {
         if (inFlightBudget.hasCapacity()) {
-            node.runEffect(log::requestResumeCallback);
+            log.requestResumeCallback();
         }
     }
 
@@ -271,10 +267,9 @@ public final class Proposer implements CallContext {
         sendLinearizableReply(attempt, /* retainedBytes= */ 0, () -> new Reply.Failed(problem));
     }
 
-    /** Like {@link ReplicatedLog#confirmLeadership}. {@code callback} may run in a lane. */
+    /** Like {@link ReplicatedLog#confirmLeadership}. */
     public void confirmLeadership(Consumer<Boolean> callback) {
-        node.runEffect(
-                () -> log.confirmLeadership(confirmed -> proposals.runAfterCommitted(_ -> callback.accept(confirmed))));
+        log.confirmLeadership(confirmed -> proposals.runAfterCommitted(_ -> callback.accept(confirmed)));
     }
 
     /** Returns the bookkeeping that the next entry carries. */
@@ -341,18 +336,10 @@ public final class Proposer implements CallContext {
         var proposal = new Proposal(entry, getNowMicros(), transition);
         proposals.addProposal(proposal);
         inFlightBudget.reserveBytes(proposal.retainedBytes);
-        WireWriter output = node.lanes().getEntryBuffer();
+        WireWriter output = node.entryBuffer();
         entry.writePayload(output);
-        ByteString payload = node.lanes().defersEffects()
-                ? UnsafeByteOperations.unsafeWrap(output.toByteArray())
-                : output.toByteString();
-        int payloadBytes = output.getSizeBytes();
-        deferredBytes += payloadBytes;
-        node.runEffect(() -> {
-            deferredBytes -= payloadBytes;
-            proposal.logIndex = log.propose(payload);
-            node.counters().incrementCounter(Name.ENTRIES);
-        });
+        proposal.logIndex = log.propose(output.toByteString());
+        node.incrementCounter(Name.ENTRIES);
     }
 
     private Bookkeeping takeBookkeeping() {
@@ -370,11 +357,6 @@ public final class Proposer implements CallContext {
         finishedTransactions.clear();
         cleanup = null;
         return bookkeeping;
-    }
-
-    /** Returns the size of the entries that a lane has yet to append to the log. */
-    public int getDeferredBytes() {
-        return deferredBytes;
     }
 
     public ProposalQueue getProposals() {

@@ -184,8 +184,8 @@ public final class ReleaseWaits {
         requestsByTrunk.remove(Trunks.MANUAL);
         String callId = call.getCallId();
         int shard = proposer.getAppliedState().getShard();
-        requestsByTrunk.forEach((trunk, request) -> node.runEffect(() ->
-                node.trunks().requestProgress(trunk, request.setShard(shard).setCallId(callId))));
+        requestsByTrunk.forEach((trunk, request) ->
+                node.trunks().requestProgress(trunk, request.setShard(shard).setCallId(callId)));
     }
 
     /** {@code listener} receives the call id of each report that {@link #requestReports} caused. */

@@ -189,7 +189,7 @@ public final class SignalHandler {
         String trunk = task.getRequest().getTrunk();
         var request =
                 ProgressRequest.newBuilder().putUnmaskedSequenceByLeg(signal.getLegId(), signal.getSignalSequence());
-        node.runEffect(() -> node.trunks().requestProgress(trunk, request));
+        node.trunks().requestProgress(trunk, request);
         String detail = "Leg " + signal.getLegId() + " needs the withheld digit of signal_sequence "
                 + signal.getSignalSequence() + ".";
         holdSignal(task, new Problem(ErrorCode.UNAVAILABLE, detail));

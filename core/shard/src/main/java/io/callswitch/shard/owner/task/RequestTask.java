@@ -6,13 +6,12 @@ import io.callswitch.shard.owner.SwitchContext;
 import io.callswitch.shard.routing.Attempt;
 import io.callswitch.shard.routing.Reply;
 import io.callswitch.shard.routing.ShardRequest;
-import io.callswitch.shard.stage.Lanes;
 import java.util.function.Consumer;
 
 /** A command, signal or read at its owner. Its handler starts over each time that it runs. */
 public final class RequestTask implements Task, Attempt {
     private final SwitchContext node;
-    private final Lanes lanes;
+
     private final Attempt attempt;
     private final ShardRequest request;
     private final Consumer<RequestTask> handler;
@@ -23,7 +22,7 @@ public final class RequestTask implements Task, Attempt {
 
     public RequestTask(SwitchContext node, Attempt attempt, Consumer<RequestTask> handler) {
         this.node = node;
-        this.lanes = node.lanes();
+
         this.request = attempt.getRequest();
         this.attempt = attempt;
         this.handler = handler;
@@ -36,16 +35,16 @@ public final class RequestTask implements Task, Attempt {
 
     @Override
     public void sendReply(Reply reply) {
-        lanes.runEffect(attempt.prepareReply(
+        attempt.sendReply(
                 waitMicros > 0 && reply instanceof Reply.Succeeded(CommandResult result)
                         ? new Reply.Succeeded(
                                 result.toBuilder().setWaitMicros(waitMicros).build())
-                        : reply));
+                        : reply);
     }
 
     @Override
     public void sendRedirect() {
-        lanes.runEffect(attempt::sendRedirect);
+        attempt.sendRedirect();
     }
 
     /** Returns the {@code nowMicros} of the first call, so that a restarted join keeps its age. */

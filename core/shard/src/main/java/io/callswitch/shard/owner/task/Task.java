@@ -6,11 +6,6 @@ import io.callswitch.protocol.Problem;
 public interface Task {
     void run();
 
-    /** Returns the usual duration of {@link #run}, by which a round is divided between threads. */
-    default int estimateMicros() {
-        return 14;
-    }
-
     /** Returns the number of the call that the task will probably use, or 0. */
     default long getCallNumber() {
         return 0;

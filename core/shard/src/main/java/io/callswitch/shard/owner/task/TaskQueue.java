@@ -5,7 +5,6 @@ import io.callswitch.protocol.Problem;
 import io.callswitch.shard.owner.OwnerCounters.Name;
 import io.callswitch.shard.owner.SwitchContext;
 import io.callswitch.shard.owner.proposal.Proposer;
-import io.callswitch.shard.stage.Stage;
 import io.callswitch.shard.state.CallPrefetcher;
 import io.callswitch.shard.state.CallTable;
 import java.util.ArrayDeque;
@@ -14,9 +13,6 @@ import java.util.List;
 
 /** Runs an owner's tasks in order. They wait while its log takes no proposal, as during a handoff. */
 public final class TaskQueue {
-
-    /** The log's limits do not count the entries that a lane still holds, so this bounds how far they are exceeded. */
-    private static final int MAX_DEFERRED_BYTES = 256 << 10;
 
     private final SwitchContext node;
     private final Proposer proposer;
@@ -30,7 +26,7 @@ public final class TaskQueue {
         this.job = node.stages().decision.createJob(this::listCalls, this::runTasks);
     }
 
-    /** Queues a new task, or refuses it if too many are waiting for the log. A lane must not call this. */
+    /** Queues a new task, or refuses it if too many are waiting for the log. */
     public void submitTask(Task task) {
         if (isFull() && prepareProposal()) {
             runTasks();
@@ -48,7 +44,7 @@ public final class TaskQueue {
     /** Queues a task that has finished waiting elsewhere. It never runs inside this call. */
     public void resumeTask(Task task) {
         tasks.add(task);
-        job.requestRun(task.estimateMicros());
+        job.requestRun();
     }
 
     /** Queues tasks that arrived before all that are queued now. */
@@ -65,7 +61,7 @@ public final class TaskQueue {
 
     public void requestRun() {
         if (!tasks.isEmpty()) {
-            job.requestRun(tasks.getFirst().estimateMicros());
+            job.requestRun();
         }
     }
 
@@ -88,10 +84,7 @@ public final class TaskQueue {
 
     private void runTasks() {
         while (!tasks.isEmpty()) {
-            if (proposer.getDeferredBytes() >= MAX_DEFERRED_BYTES) {
-                job.requestRun(tasks.size() * tasks.getFirst().estimateMicros());
-                return;
-            } else if (prepareTask()) {
+            if (prepareTask()) {
                 tasks.remove().run();
             } else if (closed || !node.isServing()) {
                 tasks.remove().onNotServed();
