@@ -11,7 +11,7 @@ import io.callswitch.backup.BackupWriter;
 import io.callswitch.backup.RestoredCluster;
 import io.callswitch.controller.Controller;
 import io.callswitch.controller.TokenRegistry;
-import io.callswitch.delivery.StreamRequest;
+import io.callswitch.delivery.stream.StreamRequest;
 import io.callswitch.feed.ConsumerIdentity;
 import io.callswitch.feed.ExpiredTime;
 import io.callswitch.feed.Feed;

@@ -7,7 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.WireFormat;
 import io.callswitch.calls.Calls;
-import io.callswitch.delivery.Lease;
+import io.callswitch.delivery.query.Lease;
 import io.callswitch.feed.Feed;
 import io.callswitch.feed.Partitioning;
 import io.callswitch.feed.Subscription;

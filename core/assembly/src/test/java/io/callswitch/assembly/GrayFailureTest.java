@@ -3,7 +3,7 @@ package io.callswitch.assembly;
 import static io.callswitch.assembly.TestCluster.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.callswitch.delivery.StreamRequest;
+import io.callswitch.delivery.stream.StreamRequest;
 import io.callswitch.feed.proto.Filter;
 import io.callswitch.protocol.Groups;
 import io.callswitch.testing.ExpectedFailure;

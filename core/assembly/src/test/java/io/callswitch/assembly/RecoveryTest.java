@@ -8,7 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.callswitch.controller.TokenRegistry;
 import io.callswitch.controller.proto.ControllerMessage;
 import io.callswitch.controller.recovery.RecoveryPlan;
-import io.callswitch.delivery.StreamRequest;
+import io.callswitch.delivery.stream.StreamRequest;
 import io.callswitch.feed.Partitioning;
 import io.callswitch.feed.Subscription;
 import io.callswitch.feed.SubscriptionKey;

@@ -5,9 +5,9 @@ import static io.callswitch.assembly.TestCluster.getErrorCode;
 import static io.callswitch.assembly.TestCluster.getValue;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.callswitch.delivery.Acknowledgment;
 import io.callswitch.delivery.DeliveryLoop;
-import io.callswitch.delivery.StreamRequest;
+import io.callswitch.delivery.stream.StreamRequest;
+import io.callswitch.delivery.subscription.Acknowledgment;
 import io.callswitch.feed.ConsumerIdentity;
 import io.callswitch.feed.Partitioning;
 import io.callswitch.feed.Subscription;

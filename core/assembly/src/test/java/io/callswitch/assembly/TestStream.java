@@ -1,9 +1,9 @@
 package io.callswitch.assembly;
 
 import io.callswitch.delivery.DeliveryLoop;
-import io.callswitch.delivery.FeedEvent;
-import io.callswitch.delivery.StreamRequest;
-import io.callswitch.delivery.StreamSink;
+import io.callswitch.delivery.page.FeedEvent;
+import io.callswitch.delivery.stream.StreamRequest;
+import io.callswitch.delivery.stream.StreamSink;
 import io.callswitch.feed.FeedListener;
 import io.callswitch.feed.proto.Filter;
 import io.callswitch.protocol.ErrorCode;

@@ -1,5 +1,14 @@
 package io.callswitch.delivery;
 
+import io.callswitch.delivery.fanout.CatchUp;
+import io.callswitch.delivery.fanout.LiveFanOut;
+import io.callswitch.delivery.stream.EventStream;
+import io.callswitch.delivery.stream.StreamOpener;
+import io.callswitch.delivery.stream.StreamRegistry;
+import io.callswitch.delivery.stream.StreamRequest;
+import io.callswitch.delivery.stream.StreamSink;
+import io.callswitch.delivery.subscription.Acknowledger;
+import io.callswitch.delivery.subscription.Acknowledgment;
 import io.callswitch.feed.Subscription;
 import io.callswitch.feed.SubscriptionKey;
 import io.callswitch.protocol.ErrorCode;
@@ -77,19 +86,19 @@ public final class DeliveryLoop {
         return catchUp.isBusy();
     }
 
-    LoopContext getContext() {
+    public LoopContext getContext() {
         return context;
     }
 
-    LiveFanOut getFanOut() {
+    public LiveFanOut getFanOut() {
         return fanOut;
     }
 
-    CatchUp getCatchUp() {
+    public CatchUp getCatchUp() {
         return catchUp;
     }
 
-    void removeStream(EventStream stream, StreamRequest request) {
+    public void removeStream(EventStream stream, StreamRequest request) {
         streams.remove(stream);
         if (streams.isEmpty()) {
             setActive(false);
@@ -100,16 +109,16 @@ public final class DeliveryLoop {
         }
     }
 
-    void unregisterStream(SubscriptionKey key, EventStream stream) {
+    public void unregisterStream(SubscriptionKey key, EventStream stream) {
         boolean closedByConsumer = stream.isClosedByConsumer();
         context.feedClient().core().execute(() -> registry.removeStream(key, stream, closedByConsumer));
     }
 
-    List<EventStream> listStreams() {
+    public List<EventStream> listStreams() {
         return List.copyOf(streams);
     }
 
-    void closeStreams(Problem problem) {
+    public void closeStreams(Problem problem) {
         listStreams().forEach(stream -> stream.closeWithProblem(problem));
     }
 

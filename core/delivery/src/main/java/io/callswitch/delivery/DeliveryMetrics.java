@@ -1,32 +1,33 @@
 package io.callswitch.delivery;
 
+import io.callswitch.delivery.page.RenderedPage;
 import io.callswitch.protocol.proto.Event;
 import io.callswitch.runtime.LatencyHistogram;
 import io.callswitch.runtime.Metrics;
 import java.util.concurrent.atomic.LongAdder;
 
 /** A gateway's metrics. The delivery loops update them, and the core thread reads them. */
-final class DeliveryMetrics {
-    final LatencyHistogram feedLatency = new LatencyHistogram();
-    final LatencyHistogram latency = new LatencyHistogram();
-    final LongAdder openStreams;
-    final LongAdder liveStreams;
-    final LongAdder blockedStreams;
-    final LongAdder cachedBytes;
-    final LongAdder responseBytes;
-    final LongAdder queryRefusals;
-    final LongAdder deliveredEvents;
-    final LongAdder writes;
-    final LongAdder fanOuts;
-    final LongAdder liveOverflows;
-    final LongAdder pageReads;
-    final LongAdder blocks;
-    final LongAdder ackPauses;
-    final LongAdder ackSaves;
-    final LongAdder supersededStreams;
+public final class DeliveryMetrics {
+    public final LatencyHistogram feedLatency = new LatencyHistogram();
+    public final LatencyHistogram latency = new LatencyHistogram();
+    public final LongAdder openStreams;
+    public final LongAdder liveStreams;
+    public final LongAdder blockedStreams;
+    public final LongAdder cachedBytes;
+    public final LongAdder responseBytes;
+    public final LongAdder queryRefusals;
+    public final LongAdder deliveredEvents;
+    public final LongAdder writes;
+    public final LongAdder fanOuts;
+    public final LongAdder liveOverflows;
+    public final LongAdder pageReads;
+    public final LongAdder blocks;
+    public final LongAdder ackPauses;
+    public final LongAdder ackSaves;
+    public final LongAdder supersededStreams;
     final LongAdder admissionRefusals;
-    final LongAdder cursorConflicts;
-    final LongAdder expiredCursors;
+    public final LongAdder cursorConflicts;
+    public final LongAdder expiredCursors;
 
     DeliveryMetrics(Metrics metrics) {
         metrics.registerHistogram(
@@ -60,7 +61,7 @@ final class DeliveryMetrics {
     }
 
     /** Times one event for all of {@code page}, so that a gateway with no stream decodes no other. Its index varies, because the first event tends to be the oldest. */
-    static void recordLatency(LatencyHistogram histogram, RenderedPage page, long wallMicros) {
+    public static void recordLatency(LatencyHistogram histogram, RenderedPage page, long wallMicros) {
         int index = Math.floorMod(page.getFirstOffset(), page.getEventCount());
         long timeMicros = page.getEncodedEvent(index).getLong(Event.TIME_MICROS_FIELD_NUMBER);
         histogram.recordDuration(wallMicros - timeMicros, page.getEventCount());

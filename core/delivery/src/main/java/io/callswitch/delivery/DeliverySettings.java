@@ -4,7 +4,7 @@ import io.callswitch.feed.FeedSettings;
 
 /**
  * The limits of delivery. Sizes count encoded events, which are about half as large as their JSON, except for {@code
- * catchUpJsonBytesPerCycle}. Fan-outs, recent events and reads grow with a high {@link FeedRate}.
+ * catchUpJsonBytesPerCycle}. Fan-outs, recent events and reads grow with a high feed rate.
  *
  * @param maxStreams the limit on a gateway's streams
  * @param maxStartingStreams the limit on one application's streams on a gateway that are connecting or catching up
@@ -36,7 +36,7 @@ public record DeliverySettings(
         int maxPendingQueries,
         int maxResponseBytes) {
     /** Returns the size from which a live page is worth encoding on a worker, once for all loops. */
-    int getLargePageBytes() {
+    public int getLargePageBytes() {
         return fanOutBytes / 12;
     }
 

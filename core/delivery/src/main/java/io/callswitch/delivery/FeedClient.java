@@ -13,14 +13,14 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
 /** Runs operations of the feed on the core thread, for a delivery loop, and returns their results to that loop. */
-record FeedClient(Feed feed, Scheduler core, Scheduler loop, ConcurrencyLimiter searches) {
+public record FeedClient(Feed feed, Scheduler core, Scheduler loop, ConcurrencyLimiter searches) {
     private static final int MAX_SEARCHES_PER_APPLICATION = 4;
 
     FeedClient(Feed feed, Scheduler core, Scheduler loop) {
         this(feed, core, loop, new ConcurrencyLimiter(MAX_SEARCHES_PER_APPLICATION));
     }
 
-    <T> void callFeed(
+    public <T> void callFeed(
             BiConsumer<Feed, Consumer<Result<T>>> operation, Consumer<T> onSuccess, Consumer<Problem> onFailure) {
         Consumer<Result<T>> callback = result -> {
             switch (result) {
@@ -32,7 +32,7 @@ record FeedClient(Feed feed, Scheduler core, Scheduler loop, ConcurrencyLimiter 
     }
 
     /** The same as {@link #callFeed} for a search of the event store, whose one worker the applications use in turn. */
-    <T> void searchStore(
+    public <T> void searchStore(
             String application,
             BiConsumer<Feed, Consumer<Result<T>>> search,
             Consumer<T> onSuccess,
@@ -44,7 +44,7 @@ record FeedClient(Feed feed, Scheduler core, Scheduler loop, ConcurrencyLimiter 
     }
 
     /** Creates a matcher for the events after {@code afterOffset}. */
-    void createMatcher(
+    public void createMatcher(
             String application,
             Filter filter,
             long afterOffset,

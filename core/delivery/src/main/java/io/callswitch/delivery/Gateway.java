@@ -1,5 +1,10 @@
 package io.callswitch.delivery;
 
+import io.callswitch.delivery.balance.StreamBalancer;
+import io.callswitch.delivery.fanout.EventDispatcher;
+import io.callswitch.delivery.query.CallQueries;
+import io.callswitch.delivery.stream.StreamRegistry;
+import io.callswitch.delivery.subscription.UnmatchedRangeTable;
 import io.callswitch.feed.Feed;
 import io.callswitch.feed.Subscription;
 import io.callswitch.feed.SubscriptionKey;

@@ -9,7 +9,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /** The counts by which a gateway's loops share its limits, however the streams are spread over them. Thread-safe. */
-final class GatewayLimits {
+public final class GatewayLimits {
     private static final long MAX_FILTER_BYTES = 512L << 20;
 
     /** The objects that hold one value in a request, a matcher and an index, without its text. */
@@ -27,17 +27,17 @@ final class GatewayLimits {
     }
 
     /** Returns the number of loops among which a limit of the whole gateway is divided. */
-    int getShareCount() {
+    public int getShareCount() {
         return Math.max(1, activeLoopCount.get());
     }
 
     /** Changes the number of an application's streams that are connecting or catching up. */
-    void addStartingStreams(String application, int delta) {
+    public void addStartingStreams(String application, int delta) {
         startingCountsByApplication.merge(application, delta, (count, _) -> count + delta == 0 ? null : count + delta);
     }
 
     /** Charges the memory of a stream's {@code filter}. Returns the action that releases it, or null if {@code application} has used its share. */
-    synchronized @Nullable Runnable reserveFilter(String application, Filter filter) {
+    public synchronized @Nullable Runnable reserveFilter(String application, Filter filter) {
         if (!filterBudget.hasCapacity(application, MAX_FILTER_BYTES)) {
             return null;
         }

@@ -1,9 +1,10 @@
 package io.callswitch.delivery;
 
+import io.callswitch.delivery.subscription.UnmatchedRangeTable;
 import io.callswitch.runtime.Scheduler;
 
 /** What the parts of one {@link DeliveryLoop} have in common. */
-record LoopContext(
+public record LoopContext(
         Scheduler scheduler,
         FeedClient feedClient,
         DeliverySettings settings,
@@ -11,7 +12,7 @@ record LoopContext(
         UnmatchedRangeTable unmatchedRanges,
         DeliveryMetrics metrics) {
     /** Returns this loop's current part of a limit that applies to the whole gateway. */
-    int divideLimit(int gatewayLimit) {
+    public int divideLimit(int gatewayLimit) {
         return Math.ceilDiv(gatewayLimit, limits.getShareCount());
     }
 }

@@ -1,4 +1,4 @@
-/** Filters, fan-out and catch-up on a gateway. */
+/** A gateway and its delivery loops. */
 @NullMarked
 package io.callswitch.delivery;
 

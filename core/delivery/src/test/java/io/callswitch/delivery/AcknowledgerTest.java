@@ -2,6 +2,8 @@ package io.callswitch.delivery;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.callswitch.delivery.subscription.Acknowledger;
+import io.callswitch.delivery.subscription.Acknowledgment;
 import io.callswitch.feed.Subscription;
 import io.callswitch.feed.SubscriptionKey;
 import io.callswitch.feed.proto.Filter;

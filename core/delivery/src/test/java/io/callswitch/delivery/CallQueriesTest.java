@@ -4,6 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.callswitch.calls.LiveCall;
 import io.callswitch.delivery.filter.CallSearch;
+import io.callswitch.delivery.query.CallQueries;
+import io.callswitch.delivery.query.Lease;
+import io.callswitch.delivery.query.QueryQueue;
 import io.callswitch.feed.proto.Filter;
 import io.callswitch.protocol.ErrorCode;
 import io.callswitch.protocol.Result;

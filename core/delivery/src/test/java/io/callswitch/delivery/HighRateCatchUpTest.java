@@ -5,6 +5,7 @@ import static io.callswitch.delivery.TestGateway.SALES;
 import static io.callswitch.delivery.TestGateway.listOffsets;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.callswitch.delivery.stream.StreamRequest;
 import io.callswitch.feed.proto.Filter;
 import java.util.List;
 import java.util.OptionalLong;

@@ -6,6 +6,9 @@ import static io.callswitch.delivery.TestGateway.SECOND_MICROS;
 import static io.callswitch.delivery.TestGateway.listOffsets;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.callswitch.delivery.fanout.LiveFanOut;
+import io.callswitch.delivery.page.FeedEvent;
+import io.callswitch.delivery.stream.StreamRequest;
 import io.callswitch.feed.proto.Filter;
 import io.callswitch.protocol.ErrorCode;
 import io.callswitch.protocol.proto.Event;

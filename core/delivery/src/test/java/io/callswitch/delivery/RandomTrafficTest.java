@@ -2,6 +2,7 @@ package io.callswitch.delivery;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.callswitch.delivery.stream.StreamRequest;
 import io.callswitch.feed.proto.Filter;
 import io.callswitch.protocol.proto.Event;
 import io.callswitch.protocol.proto.EventType;

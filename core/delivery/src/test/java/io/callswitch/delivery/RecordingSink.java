@@ -2,6 +2,11 @@ package io.callswitch.delivery;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.callswitch.delivery.page.FeedEvent;
+import io.callswitch.delivery.page.PageEncoder;
+import io.callswitch.delivery.stream.EventStream;
+import io.callswitch.delivery.stream.StreamRequest;
+import io.callswitch.delivery.stream.StreamSink;
 import io.callswitch.feed.FeedListener;
 import io.callswitch.protocol.Problem;
 import io.callswitch.runtime.Scheduler;

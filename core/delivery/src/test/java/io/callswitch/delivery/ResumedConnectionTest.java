@@ -4,6 +4,8 @@ import static io.callswitch.delivery.TestGateway.ALL;
 import static io.callswitch.delivery.TestGateway.KEY;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.callswitch.delivery.stream.StreamRequest;
+import io.callswitch.delivery.subscription.Acknowledgment;
 import io.callswitch.feed.ConsumerIdentity;
 import io.callswitch.protocol.ErrorCode;
 import io.callswitch.protocol.proto.EventType;

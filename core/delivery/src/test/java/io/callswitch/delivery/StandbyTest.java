@@ -5,6 +5,8 @@ import static io.callswitch.delivery.TestGateway.KEY;
 import static io.callswitch.delivery.TestGateway.SECOND_MICROS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.callswitch.delivery.stream.StreamRequest;
+import io.callswitch.delivery.subscription.Acknowledgment;
 import io.callswitch.feed.ConsumerIdentity;
 import io.callswitch.feed.Partitioning;
 import io.callswitch.feed.SubscriptionKey;

@@ -3,6 +3,7 @@ package io.callswitch.delivery;
 import static io.callswitch.delivery.TestGateway.SECOND_MICROS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.callswitch.delivery.stream.StreamRequest;
 import io.callswitch.feed.proto.Filter;
 import io.callswitch.protocol.ClusterView;
 import io.callswitch.protocol.Health;

@@ -6,6 +6,7 @@ import static io.callswitch.delivery.TestGateway.SECOND_MICROS;
 import static io.callswitch.delivery.TestGateway.listOffsets;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.callswitch.delivery.stream.StreamRequest;
 import io.callswitch.protocol.ErrorCode;
 import java.util.List;
 import java.util.OptionalLong;

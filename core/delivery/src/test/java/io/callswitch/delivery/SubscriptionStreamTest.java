@@ -6,8 +6,9 @@ import static io.callswitch.delivery.TestGateway.SALES;
 import static io.callswitch.delivery.TestGateway.listOffsets;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.callswitch.delivery.Acknowledgment.OfCalls;
-import io.callswitch.delivery.Acknowledgment.ThroughOffset;
+import io.callswitch.delivery.stream.StreamRequest;
+import io.callswitch.delivery.subscription.Acknowledgment.OfCalls;
+import io.callswitch.delivery.subscription.Acknowledgment.ThroughOffset;
 import io.callswitch.feed.FeedListener;
 import io.callswitch.feed.Subscription;
 import io.callswitch.feed.proto.Operation;

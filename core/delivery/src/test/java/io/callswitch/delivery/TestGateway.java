@@ -2,6 +2,8 @@ package io.callswitch.delivery;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.callswitch.delivery.stream.StreamRequest;
+import io.callswitch.delivery.subscription.Acknowledgment;
 import io.callswitch.feed.ConsumerIdentity;
 import io.callswitch.feed.Partitioning;
 import io.callswitch.feed.Subscription;

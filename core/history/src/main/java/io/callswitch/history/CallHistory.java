@@ -1,8 +1,8 @@
 package io.callswitch.history;
 
-import io.callswitch.delivery.CallQueries;
-import io.callswitch.delivery.Lease;
-import io.callswitch.delivery.QueryQueue;
+import io.callswitch.delivery.query.CallQueries;
+import io.callswitch.delivery.query.Lease;
+import io.callswitch.delivery.query.QueryQueue;
 import io.callswitch.feed.FeedReplica;
 import io.callswitch.feed.FeedSettings;
 import io.callswitch.protocol.ErrorCode;

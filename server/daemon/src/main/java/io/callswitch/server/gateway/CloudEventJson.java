@@ -1,7 +1,7 @@
 package io.callswitch.server.gateway;
 
 import io.callswitch.calls.json.EnumNames;
-import io.callswitch.delivery.FeedEvent;
+import io.callswitch.delivery.page.FeedEvent;
 import io.callswitch.protocol.proto.Event;
 import io.callswitch.protocol.recovery.Generation;
 import io.callswitch.server.http.Json;

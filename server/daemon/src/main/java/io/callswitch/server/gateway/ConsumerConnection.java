@@ -2,11 +2,11 @@ package io.callswitch.server.gateway;
 
 import io.callswitch.calls.json.RequestJson;
 import io.callswitch.delivery.DeliveryLoop;
-import io.callswitch.delivery.EventStream;
-import io.callswitch.delivery.FeedEvent;
-import io.callswitch.delivery.PageEncoder;
-import io.callswitch.delivery.StreamRequest;
-import io.callswitch.delivery.StreamSink;
+import io.callswitch.delivery.page.FeedEvent;
+import io.callswitch.delivery.page.PageEncoder;
+import io.callswitch.delivery.stream.EventStream;
+import io.callswitch.delivery.stream.StreamRequest;
+import io.callswitch.delivery.stream.StreamSink;
 import io.callswitch.feed.FeedListener;
 import io.callswitch.feed.Subscription;
 import io.callswitch.feed.SubscriptionKey;

@@ -1,6 +1,6 @@
 package io.callswitch.server.gateway;
 
-import io.callswitch.delivery.FeedEvent;
+import io.callswitch.delivery.page.FeedEvent;
 import io.callswitch.runtime.CycleEndTask;
 import io.callswitch.runtime.Scheduler;
 import io.callswitch.transport.DirectOutput;

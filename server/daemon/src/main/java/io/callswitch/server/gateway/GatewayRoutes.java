@@ -1,8 +1,8 @@
 package io.callswitch.server.gateway;
 
 import io.callswitch.delivery.Gateway;
-import io.callswitch.delivery.StreamRequest;
 import io.callswitch.delivery.filter.Filters;
+import io.callswitch.delivery.stream.StreamRequest;
 import io.callswitch.feed.ConsumerIdentity;
 import io.callswitch.feed.Partitioning;
 import io.callswitch.feed.SubscriptionKey;

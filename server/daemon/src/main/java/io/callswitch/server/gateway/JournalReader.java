@@ -1,7 +1,7 @@
 package io.callswitch.server.gateway;
 
-import io.callswitch.delivery.CallQueries.Journal;
-import io.callswitch.delivery.Lease;
+import io.callswitch.delivery.query.CallQueries.Journal;
+import io.callswitch.delivery.query.Lease;
 import io.callswitch.protocol.CallIds;
 import io.callswitch.protocol.ErrorCode;
 import io.callswitch.protocol.Problem;

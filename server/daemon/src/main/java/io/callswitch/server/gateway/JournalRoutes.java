@@ -1,8 +1,8 @@
 package io.callswitch.server.gateway;
 
-import io.callswitch.delivery.CallQueries;
-import io.callswitch.delivery.CallQueries.Journal;
-import io.callswitch.delivery.FeedEvent;
+import io.callswitch.delivery.page.FeedEvent;
+import io.callswitch.delivery.query.CallQueries;
+import io.callswitch.delivery.query.CallQueries.Journal;
 import io.callswitch.protocol.proto.Scope;
 import io.callswitch.runtime.Scheduler;
 import io.callswitch.server.commands.CallReadLimiter;

@@ -1,6 +1,6 @@
 package io.callswitch.server.gateway;
 
-import io.callswitch.delivery.Lease;
+import io.callswitch.delivery.query.Lease;
 import io.callswitch.protocol.Result;
 import io.callswitch.runtime.Scheduler;
 import io.callswitch.server.http.Exchange;

@@ -2,8 +2,8 @@ package io.callswitch.server.gateway;
 
 import io.callswitch.calls.LiveCall;
 import io.callswitch.calls.json.CallJson;
-import io.callswitch.delivery.CallQueries;
 import io.callswitch.delivery.filter.CallSearch;
+import io.callswitch.delivery.query.CallQueries;
 import io.callswitch.feed.proto.Filter;
 import io.callswitch.protocol.proto.Scope;
 import io.callswitch.server.http.Exchange;

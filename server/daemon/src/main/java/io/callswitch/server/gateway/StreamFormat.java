@@ -1,7 +1,7 @@
 package io.callswitch.server.gateway;
 
-import io.callswitch.delivery.FeedEvent;
-import io.callswitch.delivery.PageEncoder;
+import io.callswitch.delivery.page.FeedEvent;
+import io.callswitch.delivery.page.PageEncoder;
 import io.callswitch.server.http.Json;
 import io.callswitch.server.http.WebSocketFrames;
 import io.callswitch.transport.ScratchBuffer;

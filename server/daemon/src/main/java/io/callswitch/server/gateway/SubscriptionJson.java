@@ -1,6 +1,6 @@
 package io.callswitch.server.gateway;
 
-import io.callswitch.delivery.Acknowledgment;
+import io.callswitch.delivery.subscription.Acknowledgment;
 import io.callswitch.feed.Partitioning;
 import io.callswitch.feed.Subscription;
 import io.callswitch.feed.SubscriptionKey;

@@ -2,8 +2,8 @@ package io.callswitch.server.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.callswitch.delivery.CallQueries.Journal;
-import io.callswitch.delivery.Lease;
+import io.callswitch.delivery.query.CallQueries.Journal;
+import io.callswitch.delivery.query.Lease;
 import io.callswitch.protocol.ErrorCode;
 import io.callswitch.protocol.Result;
 import io.callswitch.protocol.proto.CallState;

@@ -1,9 +1,9 @@
 package io.callswitch.simulation.client;
 
 import io.callswitch.checker.ConsumerRecorder;
-import io.callswitch.delivery.Acknowledgment;
 import io.callswitch.delivery.DeliveryLoop;
 import io.callswitch.delivery.Gateway;
+import io.callswitch.delivery.subscription.Acknowledgment;
 import io.callswitch.feed.Partitioning;
 import io.callswitch.feed.Subscription;
 import io.callswitch.feed.SubscriptionKey;

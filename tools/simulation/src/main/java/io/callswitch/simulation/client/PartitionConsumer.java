@@ -2,9 +2,9 @@ package io.callswitch.simulation.client;
 
 import io.callswitch.assembly.Node;
 import io.callswitch.checker.ConsumerRecorder;
-import io.callswitch.delivery.Acknowledgment;
-import io.callswitch.delivery.FeedEvent;
-import io.callswitch.delivery.StreamRequest;
+import io.callswitch.delivery.page.FeedEvent;
+import io.callswitch.delivery.stream.StreamRequest;
+import io.callswitch.delivery.subscription.Acknowledgment;
 import io.callswitch.feed.ConsumerIdentity;
 import io.callswitch.protocol.ErrorCode;
 import io.callswitch.protocol.Problem;

@@ -1,10 +1,10 @@
 package io.callswitch.simulation.client;
 
 import io.callswitch.delivery.DeliveryLoop;
-import io.callswitch.delivery.EventStream;
-import io.callswitch.delivery.FeedEvent;
-import io.callswitch.delivery.StreamRequest;
-import io.callswitch.delivery.StreamSink;
+import io.callswitch.delivery.page.FeedEvent;
+import io.callswitch.delivery.stream.EventStream;
+import io.callswitch.delivery.stream.StreamRequest;
+import io.callswitch.delivery.stream.StreamSink;
 import io.callswitch.feed.FeedListener;
 import io.callswitch.protocol.ErrorCode;
 import io.callswitch.protocol.Problem;

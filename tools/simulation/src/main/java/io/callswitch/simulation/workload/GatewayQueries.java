@@ -2,12 +2,12 @@ package io.callswitch.simulation.workload;
 
 import io.callswitch.calls.LiveCall;
 import io.callswitch.calls.LiveCalls;
-import io.callswitch.delivery.CallQueries;
-import io.callswitch.delivery.CallQueries.Journal;
-import io.callswitch.delivery.CallQueries.Snapshot;
-import io.callswitch.delivery.FeedEvent;
-import io.callswitch.delivery.Lease;
 import io.callswitch.delivery.filter.CallSearch;
+import io.callswitch.delivery.page.FeedEvent;
+import io.callswitch.delivery.query.CallQueries;
+import io.callswitch.delivery.query.CallQueries.Journal;
+import io.callswitch.delivery.query.CallQueries.Snapshot;
+import io.callswitch.delivery.query.Lease;
 import io.callswitch.feed.JournalPage;
 import io.callswitch.feed.proto.Filter;
 import io.callswitch.protocol.ErrorCode;

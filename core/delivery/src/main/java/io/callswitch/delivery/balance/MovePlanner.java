@@ -1,0 +1,77 @@
+package io.callswitch.delivery.balance;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.ToLongFunction;
+
+/** Chooses the streams that one gateway gives to the others. Gateways that plan from the same costs do not overfill a target. */
+final class MovePlanner {
+    /** A smaller excess is not worth interrupting a consumer for. */
+    static final long MIN_EXCESS_COST = 2_000;
+
+    private static final double TOLERANCE = 0.1;
+    /** A target's cost at most doubles in a round, from this part of the mean, since a restarted gateway is slow at first. */
+    private static final double INITIAL_SHARE = 0.25;
+
+    private MovePlanner() {}
+
+    record Move<S>(S stream, long cost, String targetId) {}
+
+    /** Returns how far {@code localCost} is above the mean of all gateways, or 0 if that is tolerable. */
+    static double computeExcess(long localCost, Map<String, Long> costsByTargetId) {
+        double mean = computeMean(localCost, costsByTargetId);
+        return localCost - mean > Math.max(MIN_EXCESS_COST, TOLERANCE * mean) ? localCost - mean : 0;
+    }
+
+    /** Takes {@code movableStreams} in order, as far as they fit. */
+    static <S> List<Move<S>> planMoves(
+            long localCost, Map<String, Long> costsByTargetId, List<S> movableStreams, ToLongFunction<S> cost) {
+        double mean = computeMean(localCost, costsByTargetId);
+        double excess = computeExcess(localCost, costsByTargetId);
+        double totalDeficit = costsByTargetId.values().stream()
+                .mapToDouble(targetCost -> Math.max(0, mean - targetCost))
+                .sum();
+        Map<String, Double> allowances = new TreeMap<>();
+        costsByTargetId.forEach((targetId, targetCost) -> {
+            if (targetCost < mean) {
+                double room = Math.min(mean - targetCost, Math.max((double) targetCost, INITIAL_SHARE * mean));
+                allowances.put(targetId, room * excess / totalDeficit);
+            }
+        });
+        List<Move<S>> moves = new ArrayList<>();
+        movableStreams.forEach(stream -> allowances.entrySet().stream()
+                .max(Map.Entry.comparingByValue())
+                .filter(target -> target.getValue() >= cost.applyAsLong(stream))
+                .ifPresent(target -> {
+                    target.setValue(target.getValue() - cost.applyAsLong(stream));
+                    moves.add(new Move<>(stream, cost.applyAsLong(stream), target.getKey()));
+                }));
+        return moves.isEmpty()
+                ? planLargeMove(localCost - TOLERANCE * mean, costsByTargetId, movableStreams, cost)
+                : moves;
+    }
+
+    /** A stream that exceeds every target's allowance moves if that lowers the highest cost. The target then passes smaller ones on. */
+    private static <S> List<Move<S>> planLargeMove(
+            double maxTargetCost, Map<String, Long> costsByTargetId, List<S> movableStreams, ToLongFunction<S> cost) {
+        Map.Entry<String, Long> target = Collections.min(costsByTargetId.entrySet(), Map.Entry.comparingByValue());
+        return movableStreams.stream()
+                .map(stream -> new Move<>(stream, cost.applyAsLong(stream), target.getKey()))
+                .filter(move -> target.getValue() + move.cost() < maxTargetCost)
+                .max(Comparator.comparingLong(Move::cost))
+                .stream()
+                .toList();
+    }
+
+    private static double computeMean(long localCost, Map<String, Long> costsByTargetId) {
+        return (localCost
+                        + costsByTargetId.values().stream()
+                                .mapToDouble(Long::doubleValue)
+                                .sum())
+                / (costsByTargetId.size() + 1);
+    }
+}

@@ -1,0 +1,215 @@
+package io.callswitch.delivery.balance;
+
+import io.callswitch.delivery.DeliveryLoop;
+import io.callswitch.delivery.proto.GatewayLoad;
+import io.callswitch.delivery.stream.StreamRegistry;
+import io.callswitch.feed.Feed;
+import io.callswitch.protocol.ClusterView;
+import io.callswitch.protocol.ErrorCode;
+import io.callswitch.protocol.Health;
+import io.callswitch.protocol.Problem;
+import io.callswitch.protocol.proto.ClusterNode;
+import io.callswitch.protocol.proto.Role;
+import io.callswitch.runtime.Channel;
+import io.callswitch.runtime.Environment;
+import io.callswitch.runtime.Scheduler;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
+
+/**
+ * Moves streams from this gateway to others, while it has more than its share of their cost or is degraded. A gateway can
+ * only close a stream and name a target. A consumer that knows no other gateway returns, and must still be served.
+ */
+public final class StreamBalancer {
+    static final long TICK_MICROS = 1_000_000;
+
+    private static final Channel<GatewayLoad> CHANNEL = new Channel<>(Channel.Id.STREAM_BALANCE, GatewayLoad.parser());
+    private static final long LOAD_LIFETIME_MICROS = 5 * TICK_MICROS / 2;
+    /** An imbalance must last this long. By then, the reported costs also include the previous round's moves. */
+    private static final int MIN_WAIT_TICKS = 4;
+
+    private static final int MAX_WAIT_TICKS = 600;
+    private static final long MOVE_INTERVAL_MICROS = 4_000;
+    private static final long EVACUATION_MICROS = 1_500_000;
+    private static final Problem MOVED = new Problem(
+            ErrorCode.UNAVAILABLE, "This gateway has more than its share of the streams. Connect to another one.");
+
+    private final Environment environment;
+    private final Scheduler core;
+    private final ClusterView cluster;
+    private final Feed feed;
+    private final StreamRegistry registry;
+    private final List<StreamMover> movers;
+    private final Map<String, ReceivedLoad> loadsByNodeId = new TreeMap<>();
+    private final Queue<MovePlanner.Move<StreamMover.Candidate>> pendingMoves = new ArrayDeque<>();
+    private final BooleanSupplier isWarmingUp;
+    private final BooleanSupplier hasBetterGateways;
+    private long tickMicros;
+    private long tickOffset;
+    private boolean evacuating;
+    private int waitTicks = MIN_WAIT_TICKS;
+    private int imbalancedTicks;
+    /** The cost above which the previous round has failed, because its consumers came back. */
+    private long expectedCost = Long.MAX_VALUE;
+
+    private long moveCount;
+
+    private record ReceivedLoad(GatewayLoad load, long expiryMicros) {}
+
+    public StreamBalancer(
+            Environment environment,
+            ClusterView cluster,
+            Feed feed,
+            StreamRegistry registry,
+            List<DeliveryLoop> loops,
+            BooleanSupplier isWarmingUp,
+            BooleanSupplier hasBetterGateways) {
+        this.environment = environment;
+        this.core = environment.scheduler();
+        this.cluster = cluster;
+        this.feed = feed;
+        this.registry = registry;
+        this.isWarmingUp = isWarmingUp;
+        this.hasBetterGateways = hasBetterGateways;
+        movers = loops.stream().map(StreamMover::new).toList();
+    }
+
+    public void start() {
+        tickMicros = core.getMonotonicMicros();
+        environment
+                .network()
+                .registerReceiver(
+                        CHANNEL,
+                        (senderId, load) -> loadsByNodeId.put(
+                                senderId, new ReceivedLoad(load, core.getMonotonicMicros() + LOAD_LIFETIME_MICROS)));
+        cluster.addChangeListener(this::evacuateIfDegraded);
+        core.scheduleRepeating(TICK_MICROS, this::runTick);
+        environment
+                .metrics()
+                .registerGauge(
+                        "delivery_stream_cost",
+                        "The estimated cost of this gateway's streams, in events per second.",
+                        this::sumCosts);
+        environment
+                .metrics()
+                .registerCounter(
+                        "delivery_moved_streams", "Streams that were closed to balance the gateways.", () -> moveCount);
+    }
+
+    private long sumCosts() {
+        return movers.stream().mapToLong(StreamMover::getTotalCost).sum();
+    }
+
+    private void runTick() {
+        long cost = sumCosts();
+        requestSamples();
+        loadsByNodeId.values().removeIf(received -> received.expiryMicros() <= core.getMonotonicMicros());
+        // Gateways with little load exchange nothing.
+        if (cost > MovePlanner.MIN_EXCESS_COST
+                || loadsByNodeId.values().stream()
+                        .anyMatch(received -> received.load().getCost() > MovePlanner.MIN_EXCESS_COST)) {
+            reportLoad(cost);
+        }
+        Map<String, Long> targetCosts = findTargetCosts();
+        if (MovePlanner.computeExcess(cost, targetCosts) == 0) {
+            imbalancedTicks = 0;
+            waitTicks = MIN_WAIT_TICKS;
+            expectedCost = Long.MAX_VALUE;
+        } else if (pendingMoves.isEmpty() && ++imbalancedTicks >= waitTicks) {
+            startRound(cost, targetCosts);
+        }
+    }
+
+    private void requestSamples() {
+        double feedEventsPerSecond = (double) (feed.getEndOffset() - tickOffset)
+                * 1e6
+                / (double) Math.max(1, core.getMonotonicMicros() - tickMicros);
+        tickOffset = feed.getEndOffset();
+        tickMicros = core.getMonotonicMicros();
+        movers.forEach(mover -> mover.requestSample(feedEventsPerSecond));
+    }
+
+    private void reportLoad(long cost) {
+        GatewayLoad load = GatewayLoad.newBuilder()
+                .setCost(cost)
+                .setAcceptsStreams(!isWarmingUp.getAsBoolean()
+                        && registry.findRefusal() == null
+                        && cluster.getHealth(environment.nodeId()) == Health.HEALTHY)
+                .build();
+        cluster.getNodes().stream()
+                .filter(node -> node.getRolesList().contains(Role.GATEWAY)
+                        && !node.getId().equals(environment.nodeId()))
+                .forEach(node -> environment.network().send(node.getId(), CHANNEL, load));
+    }
+
+    private Map<String, Long> findTargetCosts() {
+        Map<String, Long> costs = new TreeMap<>();
+        loadsByNodeId.forEach((nodeId, received) -> {
+            if (received.load().getAcceptsStreams() && cluster.getHealth(nodeId) == Health.HEALTHY) {
+                costs.put(nodeId, received.load().getCost());
+            }
+        });
+        return costs;
+    }
+
+    private void startRound(long cost, Map<String, Long> targetCosts) {
+        String localUrl = findUrl(environment.nodeId());
+        List<StreamMover.Candidate> candidates = movers.stream()
+                .flatMap(mover -> mover.getCandidates().stream())
+                .filter(candidate -> candidate.stream().getSink().isMovable(localUrl))
+                .collect(Collectors.toCollection(ArrayList::new));
+        // A random sample also balances what the costs omit, such as memory and the size of the next reconnect storm.
+        Collections.shuffle(candidates, core.getRandom());
+        pendingMoves.addAll(MovePlanner.planMoves(cost, targetCosts, candidates, StreamMover.Candidate::cost));
+        imbalancedTicks = 0;
+        waitTicks = cost > expectedCost ? Math.min(4 * waitTicks, MAX_WAIT_TICKS) : MIN_WAIT_TICKS;
+        expectedCost = pendingMoves.isEmpty()
+                ? Long.MAX_VALUE
+                : cost - pendingMoves.stream().mapToLong(MovePlanner.Move::cost).sum() / 4;
+        moveNextStream();
+    }
+
+    private void moveNextStream() {
+        MovePlanner.Move<StreamMover.Candidate> move = pendingMoves.poll();
+        if (move == null) {
+            return;
+        }
+        if (findTargetCosts().containsKey(move.targetId())) {
+            moveCount++;
+            move.stream().moveTo(findUrl(move.targetId()), MOVED);
+        }
+        core.schedule(MOVE_INTERVAL_MICROS, this::moveNextStream);
+    }
+
+    private String findUrl(String nodeId) {
+        return cluster.getNodes().stream()
+                .filter(node -> node.getId().equals(nodeId))
+                .map(ClusterNode::getUrl)
+                .findFirst()
+                .orElse("");
+    }
+
+    /** A degraded gateway refuses streams only half of the time, so that a consumer with no alternative still gets its events. */
+    private void evacuateIfDegraded() {
+        if (evacuating
+                || cluster.getHealth(environment.nodeId()) != Health.DEGRADED
+                || !hasBetterGateways.getAsBoolean()) {
+            return;
+        }
+        evacuating = true;
+        registry.setDegraded(true);
+        movers.forEach(mover -> mover.requestEvacuation(StreamRegistry.DEGRADED));
+        core.schedule(EVACUATION_MICROS, () -> registry.setDegraded(false));
+        core.schedule(2 * EVACUATION_MICROS, () -> {
+            evacuating = false;
+            evacuateIfDegraded();
+        });
+    }
+}

@@ -1,0 +1,34 @@
+package io.callswitch.delivery.balance;
+
+/** Estimates what one stream costs its gateway per second, in units of one delivered event. */
+public final class StreamCost {
+    /** Heartbeats, acknowledgments and memory. */
+    private static final long IDLE_COST = 50;
+
+    private static final long WRITE_COST = 8;
+    /** The actual writes are not counted, because a busy gateway makes fewer of them and would look less loaded. */
+    private static final long MAX_WRITES_PER_SECOND = 200;
+
+    private long eventCount;
+    private long scannedOffset;
+    private double matchFraction;
+
+    public void recordEvents(int count) {
+        eventCount += count;
+    }
+
+    /**
+     * Returns the cost while the stream is live. Its actual rate would make a gateway that falls behind look less loaded.
+     *
+     * @param newScannedOffset the offset through which the stream has sent its events, or 0 before its start
+     */
+    long sampleCost(long newScannedOffset, double feedEventsPerSecond) {
+        if (newScannedOffset > scannedOffset) {
+            matchFraction = (double) eventCount / (double) (newScannedOffset - scannedOffset);
+            scannedOffset = newScannedOffset;
+            eventCount = 0;
+        }
+        long eventRate = Math.round(matchFraction * feedEventsPerSecond);
+        return IDLE_COST + eventRate + WRITE_COST * Math.min(eventRate, MAX_WRITES_PER_SECOND);
+    }
+}

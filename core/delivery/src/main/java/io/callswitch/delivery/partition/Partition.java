@@ -1,0 +1,39 @@
+package io.callswitch.delivery.partition;
+
+import io.callswitch.delivery.page.FeedEvent;
+import io.callswitch.feed.Partitioning;
+import io.callswitch.feed.Subscription;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The part of the feed's calls that one stream receives. */
+public record Partition(Partitioning partitioning, int index) {
+    public static final Partition ALL = new Partition(Partitioning.NONE, 0);
+
+    public static Partition of(Subscription partition) {
+        return partition.partitioning().count() == 1
+                ? ALL
+                : new Partition(partition.partitioning(), partition.key().partition());
+    }
+
+    public boolean hasAllShards() {
+        return partitioning.count() == 1;
+    }
+
+    public boolean containsShard(int shard) {
+        return partitioning.selectPartition(shard) == index;
+    }
+
+    public List<FeedEvent> selectEvents(List<FeedEvent> events) {
+        if (hasAllShards()) {
+            return events;
+        }
+        List<FeedEvent> selected = new ArrayList<>();
+        for (FeedEvent event : events) {
+            if (containsShard(event.getShard())) {
+                selected.add(event);
+            }
+        }
+        return selected;
+    }
+}

@@ -1,0 +1,156 @@
+package io.callswitch.delivery.query;
+
+import io.callswitch.calls.LiveCall;
+import io.callswitch.calls.json.EventJson;
+import io.callswitch.delivery.DeliveryMetrics;
+import io.callswitch.delivery.DeliverySettings;
+import io.callswitch.delivery.filter.CallSearch;
+import io.callswitch.delivery.filter.EventMatcher;
+import io.callswitch.delivery.filter.Filters;
+import io.callswitch.delivery.page.FeedEvent;
+import io.callswitch.feed.Feed;
+import io.callswitch.feed.JournalPage;
+import io.callswitch.feed.LiveCallsSnapshot;
+import io.callswitch.feed.SubscriptionPage;
+import io.callswitch.feed.proto.Filter;
+import io.callswitch.protocol.Result;
+import io.callswitch.protocol.proto.CallState;
+import io.callswitch.protocol.wire.WireMessage;
+import io.callswitch.runtime.Scheduler;
+import io.callswitch.runtime.Worker;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Snapshots of the live calls, journals of single calls and lists of subscriptions. All include everything that the feed had committed
+ * when they were requested. The methods may be called from any thread, and their callbacks run on the core thread.
+ */
+public final class CallQueries {
+    /** The objects that refer to the encoded state of one call. */
+    private static final int CALL_OVERHEAD_BYTES = 96;
+
+    private final Scheduler core;
+    private final Feed feed;
+    private final DeliverySettings settings;
+    private final DeliveryMetrics metrics;
+
+    // Separate, so that a journal does not wait for snapshots of all calls.
+    private final QueryQueue<Snapshot> snapshotQueue;
+    private final QueryQueue<Journal> journalQueue;
+    private final QueryQueue<SubscriptionPage> listQueue;
+    private final Worker snapshotWorker;
+    private final Worker journalWorker;
+
+    /** The oldest of the {@code callCount} live calls that match a filter after the event at {@code offset}. */
+    public record Snapshot(long offset, int callCount, List<LiveCall> calls, long byteCount) {}
+
+    /** A page of one call's events, as in {@link JournalPage}. */
+    public record Journal(List<FeedEvent> events, boolean hasMore, boolean truncated, List<String> successors) {}
+
+    public CallQueries(Scheduler core, Feed feed, DeliverySettings settings, DeliveryMetrics metrics) {
+        this.core = core;
+        this.feed = feed;
+        this.settings = settings;
+        this.metrics = metrics;
+        snapshotQueue = createQueue("snapshot", Snapshot::byteCount);
+        journalQueue = createQueue("journal", CallQueries::countBytes);
+        listQueue = createQueue("subscription list", SubscriptionPage::byteCount);
+        snapshotWorker = core.createWorker("snapshot-query");
+        journalWorker = core.createWorker("journal-query");
+    }
+
+    /** Returns a queue for one kind of query, with its own limits. {@code sizeFunction} estimates a result's memory. */
+    public <T> QueryQueue<T> createQueue(String name, ToLongFunction<T> sizeFunction) {
+        return new QueryQueue<>(name, core, feed, settings, metrics, sizeFunction);
+    }
+
+    public void readSnapshot(
+            String application,
+            Filter filter,
+            CallSearch search,
+            long maxCalls,
+            Consumer<Result<Lease<Snapshot>>> callback) {
+        snapshotQueue.submitQuery(
+                application,
+                List.of(filter, search, maxCalls),
+                onRead -> feed.readLiveCalls(
+                        filter,
+                        stored -> snapshotWorker.submit(
+                                () -> stored.map(candidates -> createSnapshot(
+                                        candidates.offset(), filterCalls(candidates, filter, search), maxCalls)),
+                                onRead)),
+                callback);
+    }
+
+    public void readJournal(
+            String application,
+            String callId,
+            long afterSequence,
+            int maxEvents,
+            Consumer<Result<Lease<Journal>>> callback) {
+        journalQueue.submitQuery(
+                application,
+                List.of(callId, afterSequence, maxEvents),
+                onRead -> feed.readJournal(
+                        callId,
+                        afterSequence,
+                        maxEvents,
+                        stored -> journalWorker.submit(() -> stored.map(CallQueries::renderJournal), onRead)),
+                callback);
+    }
+
+    /** Lists the subscriptions of {@code owner}, or all if it is null, for a client of {@code application}. */
+    public void listSubscriptions(
+            String application,
+            @Nullable String owner,
+            String after,
+            int maxCount,
+            Consumer<Result<Lease<SubscriptionPage>>> callback) {
+        // Subscriptions change with no new offset, so no two requests may share a result.
+        listQueue.submitQuery(
+                application,
+                new Object(),
+                onRead -> core.execute(
+                        () -> onRead.accept(Result.of(feed.getSubscriptions().listLocal(owner, after, maxCount)))),
+                callback);
+    }
+
+    private static Snapshot createSnapshot(long offset, List<LiveCall> matches, long maxCalls) {
+        List<LiveCall> calls = matches.stream().limit(maxCalls).toList();
+        long byteCount = calls.stream()
+                .mapToLong(call -> call.state().size() + CALL_OVERHEAD_BYTES)
+                .sum();
+        return new Snapshot(offset, matches.size(), calls, byteCount);
+    }
+
+    private static List<LiveCall> filterCalls(LiveCallsSnapshot snapshot, Filter filter, CallSearch search) {
+        if (Filters.isEmpty(filter) && search.matchesAll()) {
+            return snapshot.calls();
+        }
+        var matcher = new EventMatcher(filter, snapshot.descendants());
+        return snapshot.calls().stream()
+                .filter(candidate -> {
+                    CallState call = candidate.decodeState();
+                    return matcher.matchesCall(call) && search.matchesCall(call);
+                })
+                .toList();
+    }
+
+    private static Journal renderJournal(JournalPage page) {
+        var renderer = new EventJson();
+        List<FeedEvent> events = page.entries().stream()
+                .map(entry -> new FeedEvent(
+                        entry.offset(), WireMessage.wrapContent(entry.event(), EventJson.MAX_FIELD_NUMBER), renderer))
+                .toList();
+        return new Journal(events, page.hasMore(), page.truncated(), page.successors());
+    }
+
+    /** An encoded event is smaller than its JSON. */
+    private static long countBytes(Journal journal) {
+        return journal.events().stream()
+                .mapToLong(event -> 2L * event.getJson().length)
+                .sum();
+    }
+}

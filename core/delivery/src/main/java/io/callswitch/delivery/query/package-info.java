@@ -1,0 +1,5 @@
+/** Snapshots, journals and other bounded queries. */
+@NullMarked
+package io.callswitch.delivery.query;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,175 @@
+package io.callswitch.delivery.stream;
+
+import io.callswitch.delivery.partition.Partition;
+import io.callswitch.delivery.subscription.ConnectionReporter;
+import io.callswitch.delivery.subscription.Standbys;
+import io.callswitch.feed.Feed;
+import io.callswitch.feed.FeedListener;
+import io.callswitch.feed.FeedListener.Cause;
+import io.callswitch.feed.Subscription;
+import io.callswitch.feed.SubscriptionKey;
+import io.callswitch.protocol.ErrorCode;
+import io.callswitch.protocol.Problem;
+import io.callswitch.runtime.Scheduler;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** The core thread's record of which streams may run. It passes changes of subscriptions on to their streams. */
+public final class StreamRegistry implements FeedListener {
+    public static final Problem DEGRADED =
+            new Problem(ErrorCode.UNAVAILABLE, "This gateway is much slower than the others. Connect to another one.");
+
+    private static final Problem DRAINING =
+            new Problem(ErrorCode.UNAVAILABLE, "This gateway is draining. Connect to another one.");
+    private static final Problem FEED_LOST = new Problem(
+            ErrorCode.UNAVAILABLE, "This gateway is not following the feed. Retry, or connect to another one.");
+
+    private static final long REPORT_INTERVAL_MICROS = 500_000;
+
+    private final Feed feed;
+    private final Consumer<Problem> closeStreams;
+    private final Consumer<Problem> drainStreams;
+    private final Standbys standbys;
+    private final ConnectionReporter reporter;
+
+    /** The local streams of each subscription, at most one for each partition. */
+    private final Map<SubscriptionKey, List<Registration>> registrations = new HashMap<>();
+
+    private final Set<SubscriptionKey> partitionedKeys = new LinkedHashSet<>();
+    private boolean draining;
+    private boolean degraded;
+
+    private record Registration(long consumerEpoch, int partition, EventStream stream) {
+        boolean isNamedBy(SubscriptionKey key) {
+            return key.partition() == partition || key.partition() == SubscriptionKey.NO_PARTITION;
+        }
+    }
+
+    public StreamRegistry(Scheduler core, Feed feed, Consumer<Problem> closeStreams, Consumer<Problem> drainStreams) {
+        this.feed = feed;
+        this.closeStreams = closeStreams;
+        this.drainStreams = drainStreams;
+        standbys = new Standbys(core, feed.getSubscriptions());
+        reporter = new ConnectionReporter(core, feed.getSubscriptions());
+        core.scheduleRepeating(REPORT_INTERVAL_MICROS, () -> {
+            if (feed.isAvailable()) {
+                reporter.reportChanges();
+                // The expiry of one partition ends the streams of the others, and has no notification.
+                partitionedKeys.forEach(this::onPartitionChanged);
+            }
+        });
+    }
+
+    Standbys getStandbys() {
+        return standbys;
+    }
+
+    /** Returns why the gateway accepts no stream now, if that is so. */
+    public @Nullable Problem findRefusal() {
+        if (draining || degraded) {
+            return draining ? DRAINING : DEGRADED;
+        }
+        return feed.isAvailable() ? null : FEED_LOST;
+    }
+
+    public void setDegraded(boolean degraded) {
+        this.degraded = degraded;
+    }
+
+    public void setDraining(boolean draining) {
+        if (draining && !this.draining) {
+            drainStreams.accept(DRAINING);
+        }
+        this.draining = draining;
+    }
+
+    /** Registers the stream whose connect returned {@code connected}. */
+    void addStream(Subscription connected, EventStream stream) {
+        Subscription current = feed.getSubscriptions().findLocal(connected.key());
+        if (current != null && current.consumerEpoch() == connected.consumerEpoch()) {
+            SubscriptionKey key = connected.key().withoutPartition();
+            registrations
+                    .computeIfAbsent(key, _ -> new ArrayList<>(1))
+                    .add(new Registration(
+                            connected.consumerEpoch(), Partition.of(connected).index(), stream));
+            reporter.addStream(connected.consumerEpoch(), stream);
+            if (connected.partitioning().count() > 1) {
+                partitionedKeys.add(key);
+                onPartitionChanged(connected.key());
+            }
+        } else {
+            supersedeStream(stream, current == null ? Cause.DELETE : Cause.CONNECT);
+        }
+    }
+
+    public void removeStream(SubscriptionKey key, EventStream stream, boolean closedByConsumer) {
+        standbys.removeStream(stream);
+        for (Registration registration :
+                removeRegistrations(key, candidate -> candidate.stream().equals(stream))) {
+            reporter.removeStream(registration.consumerEpoch(), closedByConsumer);
+        }
+    }
+
+    @Override
+    public void onAvailabilityChanged(boolean available) {
+        if (!available) {
+            closeStreams.accept(FEED_LOST);
+        }
+    }
+
+    @Override
+    public void onSuperseded(SubscriptionKey key, long consumerEpoch, Cause cause) {
+        if (cause != Cause.CONNECT) {
+            standbys.reportCursorReset(key);
+        }
+        for (Registration registration : removeRegistrations(
+                key, candidate -> candidate.isNamedBy(key) && candidate.consumerEpoch() < consumerEpoch)) {
+            reporter.removeStream(registration.consumerEpoch(), /* closedByConsumer= */ false);
+            supersedeStream(registration.stream(), cause);
+        }
+    }
+
+    @Override
+    public void onPartitionChanged(SubscriptionKey key) {
+        List<Registration> streams = registrations.get(key.withoutPartition());
+        Subscription subscription =
+                streams == null ? null : feed.getSubscriptions().findLocal(key.withoutPartition());
+        if (streams == null || subscription == null) {
+            return;
+        }
+        List<Subscription> partitions = subscription.listPartitions();
+        for (Registration registration : streams) {
+            // A replica that has installed a snapshot may still have registrations of an earlier subscription of this
+            // name.
+            if ((registration.isNamedBy(key) || subscription.partitioning().hasBarriers())
+                    && registration.partition() < partitions.size()
+                    && partitions.get(registration.partition()).consumerEpoch() == registration.consumerEpoch()) {
+                registration.stream().submitUpdate(subscription);
+            }
+        }
+    }
+
+    private List<Registration> removeRegistrations(SubscriptionKey partitionKey, Predicate<Registration> condition) {
+        SubscriptionKey key = partitionKey.withoutPartition();
+        List<Registration> streams = registrations.getOrDefault(key, List.of());
+        List<Registration> removed = streams.stream().filter(condition).toList();
+        if (removed.size() == streams.size()) {
+            registrations.remove(key);
+            partitionedKeys.remove(key);
+        } else {
+            streams.removeAll(removed);
+        }
+        return removed;
+    }
+
+    private static void supersedeStream(EventStream stream, Cause cause) {
+        stream.getScheduler().execute(() -> stream.closeAsSuperseded(cause));
+    }
+}

@@ -1,0 +1,17 @@
+package io.callswitch.delivery.subscription;
+
+import java.util.Map;
+
+/** What a consumer has processed. */
+public sealed interface Acknowledgment {
+    long consumerEpoch();
+
+    /** Every event up to {@code offset}. */
+    record ThroughOffset(long consumerEpoch, long offset) implements Acknowledgment {}
+
+    /** The events of each call in {@code sequences}, up to its sequence. */
+    record OfCalls(long consumerEpoch, Map<String, Long> sequences) implements Acknowledgment {}
+
+    /** The gateway's own request to move the cursor over saved acknowledgments. It saves nothing otherwise, because a save counts as the consumer's activity. */
+    record CursorCheck(long consumerEpoch) implements Acknowledgment {}
+}
