@@ -38,6 +38,11 @@ public final class SeedRun {
         this.phones = new SimulatedPhones(cluster, cluster.getRandom().nextBoolean());
     }
 
+    /** Returns whether the cluster of {@code seed} has three sites, which holds for 3, 7, 11 and so on. */
+    public static boolean hasSites(long seed) {
+        return Math.floorMod(seed, 4) == 3;
+    }
+
     /** Runs {@code seed} on the calling thread. The seed alone determines the layout, settings, traffic and faults. */
     public static SeedResult runSeed(long seed) {
         return runSeed(seed, List.of(FaultType.values()));
@@ -48,7 +53,9 @@ public final class SeedRun {
         var simulation = new Simulation(seed);
         var cluster = new SimulatedCluster(
                 simulation,
-                ClusterLayout.drawLayout(simulation.getRandom()),
+                hasSites(seed)
+                        ? ClusterLayout.drawThreeSites(simulation.getRandom())
+                        : ClusterLayout.drawLayout(simulation.getRandom()),
                 SimulationSettings.drawSettings(simulation.getRandom()));
         Throwable failure = null;
         try {

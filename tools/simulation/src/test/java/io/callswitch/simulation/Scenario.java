@@ -38,8 +38,12 @@ final class Scenario implements AutoCloseable {
     final SimulatedPhones phones;
 
     Scenario(long seed) {
+        this(seed, ClusterLayout.createDefault());
+    }
+
+    Scenario(long seed, ClusterLayout layout) {
         simulation = new Simulation(seed);
-        cluster = new SimulatedCluster(simulation, ClusterLayout.createDefault(), SimulationSettings.createSmall());
+        cluster = new SimulatedCluster(simulation, layout, SimulationSettings.createSmall());
         network = new ClientNetwork(cluster);
         client = new ApiClient(cluster, network);
         phones = new SimulatedPhones(cluster, /* restartable= */ false);

@@ -13,11 +13,23 @@ final class Link {
     @Nullable
     LinkConditions conditions;
 
+    /** Null unless the two machines are in different sites. */
+    @Nullable
+    SiteLink siteLink;
+
     boolean blocked;
     boolean writable = true;
     long lastArrivalMicros;
 
     Link(String receiverId) {
         this.receiverId = receiverId;
+    }
+
+    boolean dropsMessages() {
+        return blocked || (siteLink != null && siteLink.isCut());
+    }
+
+    long getSiteTransitMicros() {
+        return siteLink == null ? 0 : siteLink.getTransitMicros();
     }
 }

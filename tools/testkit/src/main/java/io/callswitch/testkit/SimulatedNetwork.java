@@ -17,6 +17,7 @@ public final class SimulatedNetwork {
 
     private final Simulation simulation;
     private final RandomGenerator random;
+    private final SimulatedSites sites;
     private final Map<String, Endpoint> endpoints = new LinkedHashMap<>();
     private final Map<String, Map<String, Link>> linksBySender = new HashMap<>();
     private final List<Link> flushedLinks = new ArrayList<>();
@@ -27,6 +28,11 @@ public final class SimulatedNetwork {
     SimulatedNetwork(Simulation simulation, RandomGenerator random) {
         this.simulation = simulation;
         this.random = random;
+        this.sites = new SimulatedSites(simulation);
+    }
+
+    public SimulatedSites getSites() {
+        return sites;
     }
 
     /** Adds each message's bytes to the trace hash, at the cost of serializing it. */
@@ -83,7 +89,7 @@ public final class SimulatedNetwork {
                         .toList());
     }
 
-    /** Unblocks every link. Conditions stay. */
+    /** Unblocks every link between machines. Conditions and the cuts of a {@link SiteLink} stay. */
     public void heal() {
         linksBySender.values().forEach(links -> links.values().forEach(link -> link.blocked = false));
         connectAllPeers();
@@ -125,10 +131,19 @@ public final class SimulatedNetwork {
         endpoint.discardOutbox();
         for (Endpoint peer : endpoints.values()) {
             Link link = getLink(endpoint.getId(), peer.getId());
-            if (notifiesPeers && !link.blocked) {
+            if (notifiesPeers && !link.dropsMessages()) {
                 simulation.schedule(drawInOrderDelay(endpoint.getId(), link), () -> peer.disconnectPeer(endpoint));
             }
         }
+    }
+
+    void updateSiteLinks() {
+        linksBySender.forEach((senderId, links) -> links.values().forEach(link -> assignSiteLink(senderId, link)));
+        connectAllPeers();
+    }
+
+    void connectAllPeers() {
+        endpoints.values().forEach(this::connectPeers);
     }
 
     void connectPeers(Endpoint endpoint) {
@@ -136,8 +151,8 @@ public final class SimulatedNetwork {
         endpoints.forEach((peerId, peer) -> {
             if (!peerId.equals(id)
                     && endpoint.equals(endpoints.get(id))
-                    && !getLink(id, peerId).blocked
-                    && !getLink(peerId, id).blocked) {
+                    && !getLink(id, peerId).dropsMessages()
+                    && !getLink(peerId, id).dropsMessages()) {
                 endpoint.connectPeer(peer);
                 peer.connectPeer(endpoint);
             }
@@ -146,7 +161,10 @@ public final class SimulatedNetwork {
 
     boolean isWritable(String senderId, String receiverId) {
         Endpoint receiver = endpoints.get(receiverId);
-        return getLink(senderId, receiverId).writable && (receiver == null || receiver.hasBufferSpace());
+        Link link = getLink(senderId, receiverId);
+        return link.writable
+                && (link.siteLink == null || link.siteLink.isWritable())
+                && (receiver == null || receiver.hasBufferSpace());
     }
 
     /** Empties {@code outbox}. The in-order messages for one receiver arrive together, as one socket write does. */
@@ -180,7 +198,11 @@ public final class SimulatedNetwork {
     private void transmitMessage(Envelope envelope) {
         Link link = getLink(envelope.senderId(), envelope.receiverId());
         LinkConditions conditions = getConditions(envelope.senderId(), link);
-        if (link.blocked || drawBoolean(conditions.lossProbability())) {
+        if (link.dropsMessages() || drawBoolean(conditions.lossProbability())) {
+            return;
+        }
+        if (link.siteLink != null
+                && !link.siteLink.tryQueueMessage(envelope.message().getSerializedSize())) {
             return;
         }
         if (drawBoolean(conditions.duplicationProbability())) {
@@ -199,13 +221,13 @@ public final class SimulatedNetwork {
     private void scheduleLateArrival(Link link, Envelope envelope, LinkConditions conditions) {
         long delayMicros =
                 conditions.delay().drawMicros(random) + conditions.extraDelay().drawMicros(random);
-        scheduleArrival(link, List.of(envelope), delayMicros);
+        scheduleArrival(link, List.of(envelope), link.getSiteTransitMicros() + delayMicros);
     }
 
     private void scheduleArrival(Link link, List<Envelope> envelopes, long delayMicros) {
         simulation.schedule(delayMicros, () -> {
             Endpoint receiver = endpoints.get(link.receiverId);
-            if (receiver != null && !link.blocked && receiver.hasBufferSpace()) {
+            if (receiver != null && !link.dropsMessages() && receiver.hasBufferSpace()) {
                 receiver.receiveMessages(envelopes);
             }
         });
@@ -213,7 +235,9 @@ public final class SimulatedNetwork {
 
     private long drawInOrderDelay(String senderId, Link link) {
         long nowMicros = simulation.getNowMicros();
-        long arrivalMicros = nowMicros + getConditions(senderId, link).delay().drawMicros(random);
+        long arrivalMicros = nowMicros
+                + link.getSiteTransitMicros()
+                + getConditions(senderId, link).delay().drawMicros(random);
         link.lastArrivalMicros = Math.max(link.lastArrivalMicros, arrivalMicros);
         return link.lastArrivalMicros - nowMicros;
     }
@@ -229,11 +253,15 @@ public final class SimulatedNetwork {
         return link.conditions == null ? defaultConditions : link.conditions;
     }
 
-    private void connectAllPeers() {
-        endpoints.values().forEach(this::connectPeers);
+    private Link getLink(String senderId, String receiverId) {
+        return linksBySender.computeIfAbsent(senderId, _ -> new HashMap<>()).computeIfAbsent(receiverId, _ -> {
+            var link = new Link(receiverId);
+            assignSiteLink(senderId, link);
+            return link;
+        });
     }
 
-    private Link getLink(String senderId, String receiverId) {
-        return linksBySender.computeIfAbsent(senderId, _ -> new HashMap<>()).computeIfAbsent(receiverId, Link::new);
+    private void assignSiteLink(String senderId, Link link) {
+        link.siteLink = sites.findLink(sites.getSite(senderId), sites.getSite(link.receiverId));
     }
 }

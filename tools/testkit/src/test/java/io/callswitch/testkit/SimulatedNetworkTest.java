@@ -44,6 +44,45 @@ class SimulatedNetworkTest {
     }
 
     @Test
+    void delaysMessagesBetweenSitesByHalfOfTheRoundTrip() {
+        createSites().setRoundTrip("east", "west", 70_000);
+        first.network.send("b", CHANNEL, Int32Value.of(1));
+        simulation.runUntil(() -> !second.numbers.isEmpty(), 100_000);
+        assertThat(simulation.getNowMicros()).isBetween(35_000L, 36_000L);
+    }
+
+    @Test
+    void siteLinkStaysCutUntilEveryCutIsRestored() {
+        SiteLink link = createSites().getLink("east", "west");
+        link.cut();
+        link.cut();
+        link.restore();
+        simulation.getNetwork().heal();
+        first.sendNumbers("b", 1);
+        second.sendNumbers("a", 1);
+        assertThat(second.numbers).isEmpty();
+        assertThat(first.numbers).containsExactly(0);
+
+        link.restore();
+        first.sendNumbers("b", 1);
+        assertThat(second.numbers).containsExactly(0);
+    }
+
+    @Test
+    void slowSiteLinkQueuesMessagesAndBecomesUnwritable() {
+        SiteLink link = createSites().getLink("east", "west");
+        link.setBytesPerSecond(200);
+        first.sendNumbers("b", 101); // The number 0 takes no byte, and each other number takes two.
+        assertThat(link.getSentBytes()).isEqualTo(200);
+        assertThat(second.numbers).hasSize(11);
+        assertThat(first.network.isWritable("b")).isFalse();
+
+        simulation.runFor(1_000_000);
+        assertThat(second.numbers).hasSize(101).isSorted();
+        assertThat(first.network.isWritable("b")).isTrue();
+    }
+
+    @Test
     void notifiesPeersOfCrashButNotOfPowerLoss() {
         SimulatedMachine machine = simulation.getMachine("b");
         machine.losePower();
@@ -77,6 +116,13 @@ class SimulatedNetworkTest {
         simulation.addMachine("b").start(Environment::network);
         new Peer(simulation, simulation.addMachine("a")).sendNumbers("b", 100);
         return simulation.getTraceHash();
+    }
+
+    private SimulatedSites createSites() {
+        SimulatedSites sites = simulation.getNetwork().getSites();
+        sites.assignMachines("east", "a");
+        sites.assignMachines("west", "b");
+        return sites;
     }
 
     private static final class Peer implements Network.ConnectionListener {

@@ -7,11 +7,15 @@ import io.callswitch.protocol.Result;
 import io.callswitch.runtime.Scheduler;
 import io.callswitch.simulation.cluster.SimulatedCluster;
 import io.callswitch.simulation.cluster.SimulatedNode;
+import io.callswitch.testkit.SiteLink;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
-/** The requests from clients to nodes. Partitions between nodes do not affect them, so clients reach both sides. */
+/**
+ * The requests from the clients of one site to nodes. They have the delays between sites. Cuts between nodes and between
+ * sites do not affect them, so clients reach both sides.
+ */
 public final class ClientNetwork {
     private static final long MAX_DELAY_MICROS = 1_000;
     private static final long MIN_ATTEMPT_TIMEOUT_MICROS = 100_000;
@@ -19,10 +23,22 @@ public final class ClientNetwork {
     private static final long MAX_BACKOFF_MICROS = 300_000;
 
     private final SimulatedCluster cluster;
+    private String site;
     private double lossProbability;
 
     public ClientNetwork(SimulatedCluster cluster) {
         this.cluster = cluster;
+        this.site = cluster.drawSite();
+    }
+
+    public void moveToSite(String newSite) {
+        site = newSite;
+    }
+
+    /** Returns the one-way delay between the clients' site and that of {@code node}. */
+    long getSiteDelayMicros(SimulatedNode node) {
+        SiteLink link = cluster.getSites().findLink(site, node.getSite());
+        return link == null ? 0 : link.getDelayMicros();
     }
 
     /** Sets the probability with which a request, and a response, is lost. */
@@ -32,8 +48,10 @@ public final class ClientNetwork {
 
     /** Sends one attempt. {@code callback} runs outside the node, and not at all if a message or the node is lost. */
     public <T> void sendAttempt(SimulatedNode node, Operation<T> operation, Consumer<Result<T>> callback) {
-        transmitMessage(() -> node.execute(
-                running -> operation.run(running, result -> transmitMessage(() -> callback.accept(result)))));
+        transmitMessage(
+                node,
+                () -> node.execute(running ->
+                        operation.run(running, result -> transmitMessage(node, () -> callback.accept(result)))));
     }
 
     /**
@@ -45,9 +63,10 @@ public final class ClientNetwork {
         new Retry<>(nodes, attempt, callback).sendNextAttempt();
     }
 
-    private void transmitMessage(Runnable arrival) {
+    private void transmitMessage(SimulatedNode node, Runnable arrival) {
         if (cluster.getRandom().nextDouble() >= lossProbability) {
-            cluster.getSimulation().schedule(cluster.getRandom().nextLong(MAX_DELAY_MICROS), arrival);
+            cluster.getSimulation()
+                    .schedule(getSiteDelayMicros(node) + cluster.getRandom().nextLong(MAX_DELAY_MICROS), arrival);
         }
     }
 

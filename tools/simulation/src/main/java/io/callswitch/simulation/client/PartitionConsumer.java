@@ -10,6 +10,7 @@ import io.callswitch.protocol.ErrorCode;
 import io.callswitch.protocol.Problem;
 import io.callswitch.protocol.proto.Role;
 import io.callswitch.simulation.cluster.SimulatedCluster;
+import io.callswitch.simulation.cluster.SimulatedNode;
 import io.callswitch.testkit.Simulation;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,6 +24,7 @@ final class PartitionConsumer implements StreamConnection.Listener {
 
     private final SimulatedCluster cluster;
     private final Simulation simulation;
+    private final ClientNetwork network;
     private final Store store;
     private final String instanceId;
     private final Runnable onExpired;
@@ -51,9 +53,11 @@ final class PartitionConsumer implements StreamConnection.Listener {
         }
     }
 
-    PartitionConsumer(SimulatedCluster cluster, Store store, String instanceId, Runnable onExpired) {
+    PartitionConsumer(
+            SimulatedCluster cluster, ClientNetwork network, Store store, String instanceId, Runnable onExpired) {
         this.cluster = cluster;
         this.simulation = cluster.getSimulation();
+        this.network = network;
         this.store = store;
         this.instanceId = instanceId;
         this.onExpired = onExpired;
@@ -149,7 +153,8 @@ final class PartitionConsumer implements StreamConnection.Listener {
 
     private void reconnect() {
         disconnect();
-        Node node = cluster.pickRandom(cluster.getNodes(Role.GATEWAY)).findNode();
+        SimulatedNode gateway = cluster.pickRandom(cluster.getNodes(Role.GATEWAY));
+        Node node = gateway.findNode();
         if (node != null) {
             var identity = new ConsumerIdentity(
                     instanceId, ++attemptCount, "", /* standby= */ !holdsPartition, /* balanced= */ true);
@@ -160,6 +165,7 @@ final class PartitionConsumer implements StreamConnection.Listener {
             extendDeadline();
             connection = new StreamConnection(
                     simulation,
+                    network.getSiteDelayMicros(gateway),
                     cluster.pickRandom(Objects.requireNonNull(node.getGateway()).getLoops()),
                     request,
                     this);

@@ -88,7 +88,7 @@ public final class PartitionedApplication {
     private void startInstance() {
         String instanceId = name + "/" + ++instanceCount;
         instances.add(stores.stream()
-                .map(store -> new PartitionConsumer(cluster, store, instanceId, this::restartAfterExpiry))
+                .map(store -> new PartitionConsumer(cluster, network, store, instanceId, this::restartAfterExpiry))
                 .toList());
     }
 

@@ -14,6 +14,7 @@ import io.callswitch.protocol.ErrorCode;
 import io.callswitch.protocol.Problem;
 import io.callswitch.protocol.proto.Role;
 import io.callswitch.simulation.cluster.SimulatedCluster;
+import io.callswitch.simulation.cluster.SimulatedNode;
 import io.callswitch.testkit.Simulation;
 import java.util.Map;
 import java.util.Objects;
@@ -141,7 +142,8 @@ public final class SimulatedConsumer {
 
     private void reconnect() {
         disconnect();
-        Node node = cluster.pickRandom(cluster.getNodes(Role.GATEWAY)).findNode();
+        SimulatedNode gateway = cluster.pickRandom(cluster.getNodes(Role.GATEWAY));
+        Node node = gateway.findNode();
         if (node == null) {
             return;
         }
@@ -157,7 +159,8 @@ public final class SimulatedConsumer {
         DeliveryLoop loop =
                 cluster.pickRandom(Objects.requireNonNull(node.getGateway()).getLoops());
         extendDeadline();
-        connection = new StreamConnection(simulation, loop, request, new StreamListener());
+        connection = new StreamConnection(
+                simulation, network.getSiteDelayMicros(gateway), loop, request, new StreamListener());
     }
 
     private void acknowledgeEvents(ConsumerSubscription current) {

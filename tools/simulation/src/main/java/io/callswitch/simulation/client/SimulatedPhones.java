@@ -48,6 +48,9 @@ public final class SimulatedPhones {
         this.checker = cluster.getChecker();
         this.machine = cluster.getSimulation().addMachine(Trunks.toPeerId(Trunks.SIMULATOR));
         this.restartable = restartable;
+        if (cluster.hasSites()) {
+            moveToSite(cluster.drawSite());
+        }
         cluster.getSimulation().getNetwork().addInterceptor(envelope -> {
             if (envelope.message() instanceof TrunkMessage message && message.hasDirectiveContext()) {
                 long errorMicros = message.getDirectiveContext().getTimeMicros() - machine.getWallMicros();
@@ -68,6 +71,16 @@ public final class SimulatedPhones {
 
     public TrunkClient getTrunk() {
         return trunk;
+    }
+
+    public String getSite() {
+        return cluster.getSites().getSite(machine.getId());
+    }
+
+    /** Gives the trunk's machine the delays and cuts of {@code site}. */
+    public void moveToSite(String site) {
+        cluster.addTrace("the trunk is in site " + site);
+        cluster.getSites().assignMachines(site, machine.getId());
     }
 
     public boolean isRestartable() {

@@ -22,6 +22,7 @@ final class StreamConnection implements StreamSink {
     private static final long MAX_HALF_OPEN_MICROS = 3_000_000;
 
     private final Simulation simulation;
+    private final long siteDelayMicros;
     private final DeliveryLoop loop;
     private final Listener listener;
     private final Queue<Runnable> unreadMessages = new ArrayDeque<>();
@@ -30,8 +31,10 @@ final class StreamConnection implements StreamSink {
     private boolean abandoned;
     private boolean connected = true;
 
-    StreamConnection(Simulation simulation, DeliveryLoop loop, StreamRequest request, Listener listener) {
+    StreamConnection(
+            Simulation simulation, long siteDelayMicros, DeliveryLoop loop, StreamRequest request, Listener listener) {
         this.simulation = simulation;
+        this.siteDelayMicros = siteDelayMicros;
         this.loop = loop;
         this.listener = listener;
         loop.getScheduler().execute(() -> stream = loop.openStream(request, this));
@@ -110,7 +113,8 @@ final class StreamConnection implements StreamSink {
 
     private void sendMessage(Runnable message) {
         if (unreadMessages.isEmpty()) {
-            simulation.schedule(simulation.getRandom().nextLong(MAX_DELAY_MICROS), this::readMessages);
+            simulation.schedule(
+                    siteDelayMicros + simulation.getRandom().nextLong(MAX_DELAY_MICROS), this::readMessages);
         }
         unreadMessages.add(message);
     }

@@ -10,8 +10,10 @@ import io.callswitch.checker.Verdict;
 import io.callswitch.feed.Feed;
 import io.callswitch.protocol.proto.ClusterNode;
 import io.callswitch.protocol.proto.Role;
+import io.callswitch.replication.ReplicatedLog;
 import io.callswitch.runtime.Scheduler;
 import io.callswitch.testkit.SimulatedProcess;
+import io.callswitch.testkit.SimulatedSites;
 import io.callswitch.testkit.Simulation;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -44,13 +46,18 @@ public final class SimulatedCluster {
         this.simulation = simulation;
         this.shardCount = layout.shardCount();
         this.settings = settings;
-        layout.nodeRoles().forEach(this::addNode);
+        layout.roundTrips()
+                .forEach(roundTrip ->
+                        getSites().setRoundTrip(roundTrip.firstSite(), roundTrip.secondSite(), roundTrip.micros()));
+        layout.members().forEach(member -> addNode(member.roles(), member.site()));
         var genesis =
                 new Genesis(nodes.stream().map(SimulatedNode::getMember).toList(), shardCount, List.of(), getRandom());
         nodes.forEach(node -> genesis.writeNode(
                 node.getId(), node.getMachine().getDisk(), settings.node().storage()));
         nodes.forEach(SimulatedNode::startIfStopped);
         addTrace("start " + nodes + " with " + shardCount + " shards");
+        layout.roundTrips().forEach(roundTrip -> addTrace(roundTrip.toString()));
+        getSites().getNames().forEach(site -> addTrace("site " + site + " has " + getNodes(site)));
     }
 
     public Simulation getSimulation() {
@@ -89,8 +96,29 @@ public final class SimulatedCluster {
         return nodes.stream().filter(node -> node.hasRole(role)).toList();
     }
 
+    public List<SimulatedNode> getNodes(String site) {
+        return nodes.stream().filter(node -> node.getSite().equals(site)).toList();
+    }
+
+    public SimulatedSites getSites() {
+        return simulation.getNetwork().getSites();
+    }
+
+    public boolean hasSites() {
+        return getSites().getNames().size() > 1;
+    }
+
+    public List<String> getOtherSites(String site) {
+        return getSites().getNames().stream().filter(name -> !name.equals(site)).toList();
+    }
+
+    /** Returns a random site, or the empty string in a cluster without sites. */
+    public String drawSite() {
+        return hasSites() ? pickRandom(getSites().getNames()) : "";
+    }
+
     /** Adds a stopped node with an empty disk. The controller learns of it only from an operator. */
-    public SimulatedNode addNode(List<Role> roles) {
+    public SimulatedNode addNode(List<Role> roles, String site) {
         Role firstRole = roles.getFirst();
         String id = firstRole.name().toLowerCase(Locale.ROOT) + "-"
                 + nodeCountsByFirstRole.merge(firstRole, 1, Integer::sum);
@@ -98,7 +126,11 @@ public final class SimulatedCluster {
                 .setId(id)
                 .addAllRoles(roles)
                 .setPeerAddress(id + ":1")
+                .setSite(site)
                 .build();
+        if (!site.isEmpty()) {
+            getSites().assignMachines(site, id);
+        }
         var node = new SimulatedNode(member, simulation.addMachine(id), process -> createNode(process, roles));
         nodes.add(node);
         return node;
@@ -116,6 +148,16 @@ public final class SimulatedCluster {
 
     public void runUntilReady() {
         runUntil(this::isReady, () -> "every node is ready");
+    }
+
+    /** Runs until no site holds half of the voters of a group, in the view of any replica. */
+    public void runUntilSpreadOverSites() {
+        runUntil(
+                () -> nodes.stream()
+                        .map(SimulatedNode::findNode)
+                        .allMatch(node -> node != null
+                                && node.getReplication().getLogs().stream().allMatch(this::isSpreadOverSites)),
+                () -> "every group has a majority without any one site");
     }
 
     /** Runs until {@code condition} holds, and fails with {@code description} after a simulated minute. */
@@ -159,6 +201,14 @@ public final class SimulatedCluster {
         var lines = new ArrayList<>(trace);
         nodes.forEach(node -> lines.add(node.describeState()));
         return lines;
+    }
+
+    private boolean isSpreadOverSites(ReplicatedLog log) {
+        List<String> voterSites = log.getMembers().stream()
+                .filter(member -> member.voter())
+                .map(member -> getSites().getSite(member.nodeId()))
+                .toList();
+        return voterSites.stream().allMatch(site -> 2 * Collections.frequency(voterSites, site) < voterSites.size());
     }
 
     private Node createNode(SimulatedProcess process, List<Role> roles) {

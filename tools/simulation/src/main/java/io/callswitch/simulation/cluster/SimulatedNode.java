@@ -27,6 +27,11 @@ public final class SimulatedNode {
         return member.getId();
     }
 
+    /** Returns the empty string in a cluster without sites. */
+    public String getSite() {
+        return member.getSite();
+    }
+
     public ClusterNode getMember() {
         return member;
     }

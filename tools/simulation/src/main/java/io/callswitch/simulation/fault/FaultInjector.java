@@ -23,6 +23,7 @@ public final class FaultInjector {
     private final NetworkFaults network;
     private final ProcessFaults processes;
     private final DiskFaults disks;
+    private final SiteFaults sites;
     private final Operator operator;
 
     public FaultInjector(SimulatedCluster cluster, ClientNetwork clientNetwork, SimulatedPhones phones) {
@@ -34,6 +35,7 @@ public final class FaultInjector {
         this.network = new NetworkFaults(cluster, active);
         this.processes = new ProcessFaults(cluster, active);
         this.disks = new DiskFaults(cluster, active);
+        this.sites = new SiteFaults(cluster, active);
         this.operator = new Operator(cluster, active);
         cluster.getSimulation().setFailureHandler(failure -> {
             if (!disks.isExpected(failure)) {
@@ -46,6 +48,9 @@ public final class FaultInjector {
     /** Runs the simulation through overlapping faults of {@code allowedTypes}. Some are still in effect afterwards. */
     public void runRandomFaults(List<FaultType> allowedTypes) {
         var types = new ArrayList<>(allowedTypes);
+        if (!cluster.hasSites()) {
+            types.removeAll(FaultType.getSiteTypes());
+        }
         Collections.shuffle(types, random);
         List<FaultType> enabledTypes = types.subList(0, Math.min(types.size(), random.nextInt(2, 12)));
         long meanGapMicros = random.nextLong(150_000, 700_000);
@@ -58,8 +63,13 @@ public final class FaultInjector {
     /**
      * Ends every fault, but disables one switch node and one replica of the feed until {@link #healCompletely}. They are
      * the nodes with damaged disks, if there are any, so every group keeps a majority. Some runs cut links instead.
+     * Most runs with sites disable a whole site instead, unless two sites have damaged disks.
      */
     public void healPartially() {
+        if (cluster.hasSites() && random.nextInt(4) > 0 && getDamagedSites().size() <= 1) {
+            disableSite();
+            return;
+        }
         List<SimulatedNode> disabledNodes = disks.getDamagedNodes();
         active.repairAll();
         if (disabledNodes.isEmpty() && random.nextBoolean()) {
@@ -82,6 +92,29 @@ public final class FaultInjector {
         active.repairAll();
         cluster.runUntil(operator::isIdle, () -> "the operator's procedure has finished");
         cluster.runUntilReady();
+    }
+
+    /**
+     * The earlier faults may have moved two voters of a group into one site, so the cluster first has to spread them
+     * again. The trunk keeps its connections with the other sites.
+     */
+    private void disableSite() {
+        healCompletely();
+        cluster.runUntilSpreadOverSites();
+        List<String> damagedSites = getDamagedSites();
+        String site =
+                cluster.pickRandom(damagedSites.isEmpty() ? cluster.getSites().getNames() : damagedSites);
+        if (phones.getSite().equals(site)) {
+            phones.moveToSite(cluster.pickRandom(cluster.getOtherSites(site)));
+        }
+        sites.injectLastingFault(site);
+    }
+
+    private List<String> getDamagedSites() {
+        return disks.getDamagedNodes().stream()
+                .map(SimulatedNode::getSite)
+                .distinct()
+                .toList();
     }
 
     private void disableNode(SimulatedNode node) {
@@ -136,6 +169,8 @@ public final class FaultInjector {
             case OLD_DISK -> disks.restoreOldDisk(node);
             case DRAIN -> operator.drainAndRestart(node);
             case NODE_REPLACEMENT -> operator.replaceNode(node);
+            case SITE_KILL, SITE_PARTITION, SITE_ONE_WAY_CUT, SITE_FLAPPING, SITE_LOW_BANDWIDTH ->
+                sites.injectFault(type, node.getSite());
         }
     }
 

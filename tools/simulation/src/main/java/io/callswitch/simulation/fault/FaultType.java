@@ -1,5 +1,7 @@
 package io.callswitch.simulation.fault;
 
+import java.util.List;
+
 /** The faults and operator actions of the simulation. */
 public enum FaultType {
     DEGRADED_LINKS,
@@ -28,5 +30,15 @@ public enum FaultType {
     CORRUPT_DISK,
     OLD_DISK,
     DRAIN,
-    NODE_REPLACEMENT
+    NODE_REPLACEMENT,
+    SITE_KILL,
+    SITE_PARTITION,
+    SITE_ONE_WAY_CUT,
+    SITE_FLAPPING,
+    SITE_LOW_BANDWIDTH;
+
+    /** Returns the types that need a cluster with sites. */
+    public static List<FaultType> getSiteTypes() {
+        return List.of(SITE_KILL, SITE_PARTITION, SITE_ONE_WAY_CUT, SITE_FLAPPING, SITE_LOW_BANDWIDTH);
+    }
 }

@@ -49,13 +49,13 @@ final class Operator {
         });
     }
 
-    /** Adds a node with the same roles, then removes {@code node} and discards its machine. */
+    /** Adds a node with the same roles and site, then removes {@code node} and discards its machine. */
     void replaceNode(SimulatedNode node) {
         if (busy) {
             return;
         }
         busy = true;
-        SimulatedNode replacement = cluster.addNode(node.getMember().getRolesList());
+        SimulatedNode replacement = cluster.addNode(node.getMember().getRolesList(), node.getSite());
         submitRequest(
                 "add " + replacement,
                 (admin, callback) -> admin.putNode(replacement.getMember(), callback),
