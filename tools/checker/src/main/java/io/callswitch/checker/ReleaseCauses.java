@@ -62,6 +62,8 @@ final class ReleaseCauses {
             case "ring_timeout" -> new Cause(0, latestMicros, false);
             default -> new Cause(latestMicros, latestMicros, false);
         };
+        // Legs that are lost in one action release their peers at the latest of their ends.
+        long lostMicros = cause.estimated() && timeMicros == previousHangupMicros ? peerCause.latestMicros() : 0;
         previousHangupMicros = timeMicros;
         // A leg that ends after its set-up shows the exact time of its cause.
         Event.Data bill = hangup.data();
@@ -86,7 +88,7 @@ final class ReleaseCauses {
                 Math.min(latestMicros, Math.max(connectedThroughMicros, answered ? 0 : ringingThroughMicros));
         peerCause = new Cause(
                 Math.max(peerCause.earliestMicros(), aloneMicros),
-                Math.max(peerCause.latestMicros(), aloneMicros),
+                Math.max(Math.max(peerCause.latestMicros(), lostMicros), aloneMicros),
                 peerCause.estimated());
         return cause;
     }

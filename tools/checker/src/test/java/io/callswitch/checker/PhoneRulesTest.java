@@ -152,6 +152,21 @@ class PhoneRulesTest extends CheckerFixture {
         assertViolatedRules(endSecond == 5 ? new Rule[0] : new Rule[] {Rule.BILL_MISMATCH});
     }
 
+    /** Legs g and h are lost in one action, with ends at seconds 7 and 3. */
+    @ParameterizedTest
+    @CsvSource({"7,true", "8,false"})
+    void releasesPeerAtLatestEndOfLostLegs(int endSecond, boolean valid) {
+        String hangup =
+                "F %d leg.hangup {'leg_id':'%s','time':'%s','data':{'reason':'%s','ended_at':'%s','estimated':true}}";
+        history.addEvent("F 2 leg.created {'leg_id':'g','data':{}}");
+        history.addEvent("F 3 leg.created {'leg_id':'h','data':{}}");
+        history.addEvent(hangup.formatted(4, "g", formatSecond(40), "trunk_lost", formatSecond(7)));
+        history.addEvent(hangup.formatted(5, "h", formatSecond(40), "trunk_lost", formatSecond(3)));
+        history.addEvent(hangup.formatted(6, "f", formatSecond(40), "peer_hangup", formatSecond(endSecond)));
+
+        assertViolatedRules(valid ? new Rule[0] : new Rule[] {Rule.BILL_MISMATCH});
+    }
+
     private static long toMicros(int second) {
         return ValidHistory.START_MICROS + second * 1_000_000L;
     }

@@ -1,14 +1,24 @@
 package io.callswitch.replication.peer;
 
+import io.callswitch.replication.proto.Heartbeat;
 import io.callswitch.runtime.Scheduler;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 
-/** A wall clock that a minority of wrong clocks cannot move: the local one while it is near the median of all nodes'. */
+/**
+ * A wall clock that a minority of wrong clocks cannot move: the local one while it is near the median of all nodes'.
+ *
+ * <p>The median combines samples of different ages, so errors that never overlapped could form a majority. To prevent that, a
+ * clock that steps votes for the current median during {@code SETTLING_TICKS}, and its next heartbeat discards its earlier samples.
+ * A counted sample is younger than the failure timeout, which is shorter than {@code SETTLING_TICKS}. So all clocks whose
+ * samples move the median were wrong together, at the time of the oldest of those samples.
+ */
 public final class ClusterClock {
     private static final long TOLERANCE_MICROS = 200_000;
 
     /** A delayed heartbeat understates its sender's clock, so the highest sample of the last two windows counts. */
     private static final int WINDOW_TICKS = 20;
+
+    private static final int SETTLING_TICKS = 50;
 
     private final Scheduler scheduler;
     private final PeerTable peers;
@@ -17,11 +27,17 @@ public final class ClusterClock {
     /** The median wall clock minus the local monotonic clock. */
     private volatile long medianOffsetMicros;
 
+    /** The local wall clock minus the local monotonic clock, after its latest step. */
+    private long stepOffsetMicros;
+
+    private int stepCount;
+    private long settledTick;
     private long tickCount;
 
     ClusterClock(Scheduler scheduler, PeerTable peers) {
         this.scheduler = scheduler;
         this.peers = peers;
+        stepOffsetMicros = scheduler.getWallMicros() - scheduler.getMonotonicMicros();
         updateMedian();
     }
 
@@ -36,10 +52,24 @@ public final class ClusterClock {
         return (scheduler.getWallMicros() - getMedianMicros()) / 1e6;
     }
 
-    void recordSample(Peer peer, long wallMicros) {
-        long offsetMicros = wallMicros - scheduler.getMonotonicMicros();
+    void writeSample(Heartbeat.Builder heartbeat) {
+        heartbeat.setWallMicros(scheduler.getMonotonicMicros() + sampleLocalOffset());
+        heartbeat.setClockStepCount(stepCount);
+    }
+
+    /** Must run before {@link Liveness} handles {@code heartbeat}. */
+    void recordSample(Peer peer, Heartbeat heartbeat) {
+        boolean restarted = heartbeat.getIncarnation() != peer.incarnation;
+        if (!restarted && heartbeat.getSequence() <= peer.heartbeatSequence) {
+            return;
+        }
+        long offsetMicros = heartbeat.getWallMicros() - scheduler.getMonotonicMicros();
         long window = tickCount / WINDOW_TICKS;
         Samples samples = peer.clockSamples;
+        if (restarted || heartbeat.getClockStepCount() != samples.stepCount) {
+            samples.stepCount = heartbeat.getClockStepCount();
+            samples.window = Long.MIN_VALUE;
+        }
         if (samples.window != window) {
             samples.previousOffsetMicros = samples.window == window - 1 ? samples.offsetMicros : offsetMicros;
             samples.offsetMicros = offsetMicros;
@@ -56,7 +86,7 @@ public final class ClusterClock {
     /** Of two middle values it takes the earlier, because a late expiry is harmless and an early one is not. */
     void updateMedian() {
         offsets.clear();
-        offsets.add(scheduler.getWallMicros() - scheduler.getMonotonicMicros());
+        offsets.add(sampleLocalOffset());
         for (Peer peer : peers.getPeers()) {
             if (peer.hasRecentHeartbeat) {
                 offsets.add(Math.max(peer.clockSamples.offsetMicros, peer.clockSamples.previousOffsetMicros));
@@ -66,12 +96,25 @@ public final class ClusterClock {
         medianOffsetMicros = offsets.getLong((offsets.size() - 1) / 2);
     }
 
+    /** Detects a step of the local wall clock, and returns this node's vote. */
+    private long sampleLocalOffset() {
+        long offsetMicros = scheduler.getWallMicros() - scheduler.getMonotonicMicros();
+        if (Math.abs(offsetMicros - stepOffsetMicros) > TOLERANCE_MICROS) {
+            stepOffsetMicros = offsetMicros;
+            stepCount++;
+            settledTick = tickCount + SETTLING_TICKS;
+        }
+        boolean counts = tickCount >= settledTick || Math.abs(offsetMicros - medianOffsetMicros) <= TOLERANCE_MICROS;
+        return counts ? offsetMicros : medianOffsetMicros;
+    }
+
     private long getMedianMicros() {
         return scheduler.getMonotonicMicros() + medianOffsetMicros;
     }
 
     /** One peer's wall clock minus the local monotonic clock. */
     static final class Samples {
+        private int stepCount;
         private long window = Long.MIN_VALUE;
         private long offsetMicros;
         private long previousOffsetMicros;

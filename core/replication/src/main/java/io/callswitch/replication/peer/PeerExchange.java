@@ -130,6 +130,7 @@ public final class PeerExchange {
                 // The disk may be of another cluster, whose seeds would close every replica of this one.
                 heartbeat.clearAnnouncement();
             }
+            clock.writeSample(heartbeat);
             batch.setHeartbeat(heartbeat
                     .setStarted(isStarted())
                     .setHasUnverifiedGroups(witnessCheck.hasUnverifiedGroups())
@@ -139,7 +140,6 @@ public final class PeerExchange {
                             peer.hasRecentHeartbeat && (!peer.started || peer.hasUnverifiedGroups)
                                     ? listener.getCommittedVoters()
                                     : List.of())
-                    .setWallMicros(environment.scheduler().getWallMicros())
                     .setWitnessedPosition(witnessedPositions.getPosition(peer.storageId)));
         }
         return batch;
@@ -150,7 +150,7 @@ public final class PeerExchange {
         boolean addressed = batch.getTargetStorageId() == storage.getStorageId();
         witnessedPositions.recordPosition(batch.getStorageId(), batch.getPosition());
         if (batch.hasHeartbeat()) {
-            clock.recordSample(peer, batch.getHeartbeat().getWallMicros());
+            clock.recordSample(peer, batch.getHeartbeat());
         }
         if (batch.hasHeartbeat()
                 && liveness.handleHeartbeat(peer, batch.getStorageId(), batch.getHeartbeat())

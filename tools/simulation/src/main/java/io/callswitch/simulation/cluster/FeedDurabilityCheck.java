@@ -1,11 +1,13 @@
 package io.callswitch.simulation.cluster;
 
+import io.callswitch.assembly.Node;
 import io.callswitch.feed.EventBatch;
 import io.callswitch.feed.Feed;
 import io.callswitch.protocol.Result;
 import io.callswitch.protocol.proto.Role;
 import io.callswitch.testkit.Simulation;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** Checks that the feed has lost no committed event, which consumers that were connected at the commit cannot show. */
 public final class FeedDurabilityCheck {
@@ -17,7 +19,9 @@ public final class FeedDurabilityCheck {
     private final SimulatedNode replica;
     private long verifiedOffset;
     private long nextReadMicros;
-    private boolean reading;
+
+    /** The process that has the pending read, which it drops if it stops. */
+    private @Nullable Node readingNode;
 
     private FeedDurabilityCheck(SimulatedCluster cluster, SimulatedNode replica) {
         this.simulation = cluster.getSimulation();
@@ -42,9 +46,10 @@ public final class FeedDurabilityCheck {
         if (verifiedOffset >= history.getEndOffset()) {
             return true;
         }
-        if (!reading && simulation.getNowMicros() >= nextReadMicros) {
+        Node current = replica.findNode();
+        if (current != null && !current.equals(readingNode) && simulation.getNowMicros() >= nextReadMicros) {
             nextReadMicros = simulation.getNowMicros() + READ_INTERVAL_MICROS;
-            reading = true;
+            readingNode = current;
             replica.execute(node -> readEvents(Objects.requireNonNull(node.getFeed())));
         }
         return false;
@@ -56,7 +61,7 @@ public final class FeedDurabilityCheck {
                 history.onEvents(batch);
                 verifiedOffset = batch.getLastOffset();
             }
-            reading = false;
+            readingNode = null;
         });
     }
 }
