@@ -42,6 +42,9 @@ final class FeedSpace {
     private long majorityDiskBytes = Quantity.UNLIMITED;
     private boolean majorityLow;
 
+    /** Whether {@code leaderId} has answered a report, which it does only once it has committed an entry of its term. */
+    private boolean hasLeaderLimit;
+
     FeedSpace(
             Replication replication,
             ClusterView cluster,
@@ -68,7 +71,7 @@ final class FeedSpace {
     void onTick(ReplicatedLog log, boolean reportsUnavailable) {
         sendReportIfDue(log, reportsUnavailable);
         majorityLow = false;
-        if (log.isLeader() || (leaderId == null && budget.isExhausted())) {
+        if (log.isLeader() || (!hasLeaderLimit && budget.isExhausted())) {
             evaluateVoters(log);
         }
         store.setSpaceLimits(computeMaxStoredBytes(), budget.isLow());
@@ -94,6 +97,7 @@ final class FeedSpace {
 
     /** The leader's floor tells a restarted replica what it must hold, and an exhausted one, which appends no entry, what it may delete. */
     void handleLimit(SpaceLimit limit, long appliedFloorOffset, long storedEndOffset, boolean isLeader) {
+        hasLeaderLimit = true;
         majorityDiskBytes = limit.getMajorityDiskBytes();
         if (budget.isExhausted()) {
             // Segments that wait for a copy of earlier events cannot be deleted, and this disk has no space for that
@@ -115,6 +119,7 @@ final class FeedSpace {
         String currentLeaderId = replication.getLeaderId(Groups.FEED);
         if (!Objects.equals(currentLeaderId, leaderId)) {
             leaderId = currentLeaderId;
+            hasLeaderLimit = false;
             reportsByNodeId.clear();
             sentReport = UNKNOWN_DISK;
             majorityDiskBytes = Quantity.UNLIMITED;
@@ -127,8 +132,8 @@ final class FeedSpace {
         if (++ticksSinceReport >= TICKS_PER_REPORT || !report.equals(sentReport)) {
             ticksSinceReport = 0;
             sentReport = report;
-            // Exhausted voters elect no leader, so each replica has to derive the size cap itself.
-            List<String> receiverIds = currentLeaderId == null
+            // With a majority exhausted, no leader commits an entry, so each replica has to derive the size cap itself.
+            List<String> receiverIds = currentLeaderId == null || !hasLeaderLimit
                     ? log.getMembers().stream()
                             .map(ReplicatedLog.MemberStatus::nodeId)
                             .toList()
