@@ -3,44 +3,34 @@ package io.callswitch.server.config;
 import io.callswitch.protocol.Quantity;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.function.UnaryOperator;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonPointer;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.LongNode;
 import tools.jackson.databind.node.ObjectNode;
-import tools.jackson.databind.node.StringNode;
 
 /** Rewrites the keys of {@code node.yaml} that are not components of {@link NodeConfig} to those that are. */
 final class KeyAliases {
     private static final long MAX_DELAY_MICROS = 600_000_000;
 
-    /** The keys of release 0.1.0, whose names held their units. */
-    private static final List<Alias> FORMER_KEYS = List.of(
-            renameKey("http.request_timeout_ms", "http.request_timeout", "ms"),
-            renameKey("threads.round_interval_micros", "threads.round_interval", "us"),
-            renameKey("settings.feed.retention_micros", "cluster_settings.event_retention", "us"),
-            renameKey("settings.feed.max_stored_bytes", "cluster_settings.max_event_storage", "B"),
-            renameKey("settings.feed.max_disk_percent", "cluster_settings.max_event_disk_percent", ""),
-            renameKey("settings.feed.max_subscriptions", "cluster_settings.max_subscriptions", ""),
-            renameKey("settings.shard.retention.outcome_micros", "cluster_settings.request_id_lifetime", "us"),
-            renameKey("settings.shard.retention.creation_micros", "cluster_settings.creation_id_lifetime", "us"),
-            renameKey("settings.shard.trunk_timeout_micros", "cluster_settings.trunk_timeout", "us"),
-            renameKey("settings.controller.lost_node_timeout_micros", "cluster_settings.lost_node_timeout", "us"),
-            new Alias("settings.delivery.round_bytes", "settings.delivery.fan_out_bytes", UnaryOperator.identity()),
-            new Alias("settings", "internal", UnaryOperator.identity()));
+    /** The keys of release 0.1.0 with their replacements. A section follows its keys. */
+    private static final List<Map.Entry<String, String>> REPLACED_KEYS = List.of(
+            Map.entry("http.request_timeout_ms", "http.request_timeout"),
+            Map.entry("threads.round_interval_micros", "threads.round_interval"),
+            Map.entry("settings.feed.retention_micros", "cluster_settings.event_retention"),
+            Map.entry("settings.feed.max_stored_bytes", "cluster_settings.max_event_storage"),
+            Map.entry("settings.feed.max_disk_percent", "cluster_settings.max_event_disk_percent"),
+            Map.entry("settings.feed.max_subscriptions", "cluster_settings.max_subscriptions"),
+            Map.entry("settings.shard.retention.outcome_micros", "cluster_settings.request_id_lifetime"),
+            Map.entry("settings.shard.retention.creation_micros", "cluster_settings.creation_id_lifetime"),
+            Map.entry("settings.shard.trunk_timeout_micros", "cluster_settings.trunk_timeout"),
+            Map.entry("settings.controller.lost_node_timeout_micros", "cluster_settings.lost_node_timeout"),
+            Map.entry("settings", "internal"));
 
-    /** The keys of release 0.1.0 that have no successor. */
-    private static final List<String> OBSOLETE_KEYS = List.of(
-            "cluster.shard_count",
-            "threads.core_cycle_interval_micros",
-            "threads.delivery_cycle_interval_micros",
-            "settings.shard.overload.max_delay_micros",
-            "settings.shard.overload.interval_micros",
-            "settings.shard.overload.min_queued_count",
-            "settings.shard.overload.warm_up_request_count",
-            "settings.delivery.writes_per_second",
-            "settings.delivery.max_round_interval_micros");
+    /** The {@code init} of release 0.1.0 wrote this key into every file. The controller's state has its value. */
+    private static final JsonPointer SHARD_COUNT_KEY = toPointer("cluster.shard_count");
 
     /** The documented keys that set one value of a module. */
     private static final List<Alias> MODULE_KEYS = List.of(
@@ -55,11 +45,14 @@ final class KeyAliases {
     /** Reads {@code file} and rewrites its keys, or throws a {@link ConfigException}. */
     static ObjectNode readTree(Path file) {
         ObjectNode tree = ConfigFiles.readTree(file);
-        OBSOLETE_KEYS.stream()
-                .map(KeyAliases::toPointer)
-                .filter(key -> !tree.at(key).isMissingNode())
-                .forEach(key -> removeKey(tree, key));
-        FORMER_KEYS.forEach(alias -> alias.moveValue(file, tree));
+        if (!tree.at(SHARD_COUNT_KEY).isMissingNode()) {
+            removeKey(tree, SHARD_COUNT_KEY);
+        }
+        for (var entry : REPLACED_KEYS) {
+            if (!tree.at(toPointer(entry.getKey())).isMissingNode()) {
+                throw new ConfigException(file + ": " + entry.getKey() + ": was replaced by " + entry.getValue());
+            }
+        }
         MODULE_KEYS.forEach(alias -> alias.moveValue(file, tree));
         for (String name : tree.path("delivery").propertyNames()) {
             List<String> knownKeys = MODULE_KEYS.stream()
@@ -69,10 +62,6 @@ final class KeyAliases {
             throw new ConfigException(file + ": delivery." + name + ": unknown key; expected one of " + knownKeys);
         }
         return tree;
-    }
-
-    private static Alias renameKey(String key, String targetKey, String unit) {
-        return new Alias(key, targetKey, value -> StringNode.valueOf(value.asString("") + unit));
     }
 
     private static Alias exposeCount(String key) {

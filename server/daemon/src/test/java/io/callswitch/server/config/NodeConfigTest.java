@@ -86,30 +86,10 @@ class NodeConfigTest {
         assertThat(config.internal().controller().stopTimeoutMicros()).isEqualTo(10_000_000);
     }
 
-    @ParameterizedTest
-    @CsvSource(delimiter = '|', textBlock = """
-            cluster: {shard_count: 7} | {}
-            http: {request_timeout_ms: 2000} | http: {request_timeout: 2s}
-            threads: {round_interval_micros: 5000} | threads: {round_interval: 5ms}
-            settings: {delivery: {round_bytes: 4096}} | internal: {delivery: {fan_out_bytes: 4096}}
-            threads: {core_cycle_interval_micros: 50} | {}
-            threads: {delivery_cycle_interval_micros: 50} | {}
-            settings: {feed: {retention_micros: 86400000000}} | cluster_settings: {event_retention: 24h}
-            settings: {feed: {max_stored_bytes: 68719476736}} | cluster_settings: {max_event_storage: 64GiB}
-            settings: {feed: {max_disk_percent: 80}} | cluster_settings: {max_event_disk_percent: 80}
-            settings: {shard: {retention: {creation_micros: 60000000}}} | cluster_settings: {creation_id_lifetime: 1m}
-            settings: {controller: {stop_timeout_micros: 1000000}} | stop_timeout: 1s
-            settings: {delivery: {max_streams: 9, max_round_interval_micros: 9000}} | delivery: {max_streams: 9}
-            settings: {delivery: {max_starting_streams: 9, writes_per_second: 9}} | delivery: {max_starting_streams: 9}
-            settings: {delivery: {max_pending_queries: 9}} | delivery: {max_pending_queries: 9}
-            """)
-    void readsAFormerKeyAsItsSuccessor(String formerKey, String currentKey) throws IOException {
-        NodeConfig config = readConfig(MINIMAL_CONFIG, formerKey);
-        NodeConfig expected = readConfig(MINIMAL_CONFIG, currentKey);
-
-        assertThat(List.of(config.http(), config.threads(), config.internal(), config.getSettingSeeds()))
-                .isEqualTo(
-                        List.of(expected.http(), expected.threads(), expected.internal(), expected.getSettingSeeds()));
+    @Test
+    void ignoresTheShardCountThatTheFirstReleaseWrote() throws IOException {
+        assertThat(readConfig(MINIMAL_CONFIG, "cluster: {shard_count: 7}").cluster())
+                .isEqualTo(readConfig(MINIMAL_CONFIG, "{}").cluster());
     }
 
     @Test
@@ -135,7 +115,10 @@ class NodeConfigTest {
             internal: {feed: {segment_bytes: -1}} | internal.feed.segment_bytes: must not be negative
             threads: {round_interval: 5} | threads.round_interval: expected a duration such as
             threads: {round_interval: 1s} | threads.round_interval: must be from 0 to 50ms, but is 1s
-            threads: {round_interval: 1ms, round_interval_micros: 5} | threads.round_interval_micros: is another name of
+            threads: {round_interval_micros: 5} | threads.round_interval_micros: was replaced by threads.round_interval
+            settings: {feed: {retention_micros: 5}} | settings.feed.retention_micros: was replaced by cluster_settings.event_retention
+            settings: {feed: {segment_bytes: 5}} | settings: was replaced by internal
+            {stop_timeout: 1s, internal: {controller: {stop_timeout_micros: 5}}} | stop_timeout: is another name of
             stop_timeout: [1] | stop_timeout: expected a duration such as
             delivery: {max_stream: 1} | delivery.max_stream: unknown key; expected one of [delivery.max_streams,
             cluster_settings: {retention: 1h} | cluster_settings.retention: unknown key; expected one of [event_retention,

@@ -150,7 +150,7 @@ class PeerNetworkTest {
 
         startPeer("trunk:t", oldRelease).dial(node);
         node.waitForRefusal("trunk:t", oldRelease);
-        startPeer("c").connectTo(node);
+        startPeer("c", Release.CURRENT).connectTo(node);
         startPeer("trunk:u", new Release("0.3.0", 2, 3)).connectTo(node);
     }
 
