@@ -1,7 +1,7 @@
 import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
 import { join } from "node:path";
-import { test } from "node:test";
+import { test, type TestContext } from "node:test";
 import type { CallEvent } from "../src/client/model.js";
 import { waitUntil } from "../src/wait.js";
 import { Cluster, findBasePort, runCli } from "./support/cluster.js";
@@ -28,7 +28,7 @@ function listDifferences(actual: unknown, expected: unknown, path: string): stri
   );
 }
 
-for (const version of ["0.1.0", "0.2.0"]) {
+for (const version of ["0.1.0", "0.2.0", "0.3.0"]) {
   test(`a cluster that crashed under release ${version} opens with all the state that ${version} reads from it`, () =>
     runWithFixture(getArchivePath(version), async (fixture) => {
       const expected = readJsonFile(fixture.cluster, EXPECTED_NAME);
@@ -45,10 +45,15 @@ for (const version of ["0.1.0", "0.2.0"]) {
     }));
 }
 
-test("a backup of release 0.2.0 restores its events, cursors, tokens and settings", async (context) => {
+for (const version of ["0.2.0", "0.3.0"]) {
+  test(`a backup of release ${version} restores its events, cursors, tokens and settings`, (context) =>
+    checkRestore(context, version));
+}
+
+async function checkRestore(context: TestContext, version: string): Promise<void> {
   const source = new Cluster();
   context.after(() => source.remove());
-  execFileSync("tar", ["-xzf", getArchivePath("0.2.0"), "-C", source.directory]);
+  execFileSync("tar", ["-xzf", getArchivePath(version), "-C", source.directory]);
   const manifest = readJsonFile(source, MANIFEST_NAME) as Manifest;
   const expected = readJsonFile(source, EXPECTED_NAME) as {
     gateways: { publishedEvents: CallEvent[] }[];
@@ -88,4 +93,4 @@ test("a backup of release 0.2.0 restores its events, cursors, tokens and setting
   const revoked = new Application(cluster, "gateway-1", manifest.revokedToken);
   assert.equal((await revoked.sendRequest("GET", "/v1/cluster")).status, 401);
   assert.match(await runCli("config", "event_retention", "--cluster", cluster.directory), /\b(2d|48h)\b/);
-});
+}

@@ -10,7 +10,7 @@ import { sendRequest } from "../../src/client/http.js";
 import type { ClusterFile, ClusterNode } from "../../src/client/model.js";
 import { waitUntil } from "../../src/wait.js";
 
-const LAUNCHER_PATH = process.env.AUDIT_LAUNCHER ?? join(import.meta.dirname, "../../../../callswitch");
+export const LAUNCHER_PATH = process.env.AUDIT_LAUNCHER ?? join(import.meta.dirname, "../../../../callswitch");
 const PORT_COUNT = 16;
 
 export async function runCli(...args: string[]): Promise<string> {
@@ -40,7 +40,9 @@ export class Cluster {
   private readonly processes: ChildProcess[] = [];
   file!: ClusterFile;
 
-  constructor(private readonly options: { switchCount?: number; environment?: NodeJS.ProcessEnv } = {}) {}
+  constructor(
+    private readonly options: { switchCount?: number; environment?: NodeJS.ProcessEnv; launcherPath?: string } = {},
+  ) {}
 
   async start(...extraOptions: string[]): Promise<void> {
     const options = [
@@ -58,7 +60,7 @@ export class Cluster {
     const launcher = this.startProcess("bash", [
       "-c",
       'trap "" INT; exec "$0" up "$@"',
-      LAUNCHER_PATH,
+      this.options.launcherPath ?? LAUNCHER_PATH,
       ...options,
       ...extraOptions,
     ]);

@@ -32,7 +32,7 @@ const SMALL_SIZE_OPTIONS = [
   "feed.segment_bytes=16384",
   "feed.block_bytes=2048",
   "feed.segments_per_checkpoint=1",
-].map((setting) => `--set=settings.${setting}`);
+].map((setting) => `--set=internal.${setting}`);
 const START_TIME_MS = Date.parse("2026-01-05T09:00:00Z");
 /** Long enough for a node to handle a request, and well below the time after which its peers elect another leader. */
 const STEP_MS = 100;
@@ -50,7 +50,7 @@ try {
 }
 
 async function writeFixture(archivePath: string): Promise<void> {
-  await cluster.start("--shards=6", "--set=settings.feed.retention_micros=1000000", ...SMALL_SIZE_OPTIONS);
+  await cluster.start("--shards=6", "--set=cluster_settings.event_retention=1s", ...SMALL_SIZE_OPTIONS);
   const router = await operator.createApplication(["commands", "trunk", "events"], "router");
   const billing = await operator.createApplication(["events"], "billing");
   const script = new CallScript(router.useNode("switch-2"), "router", getTimeMs);
@@ -58,7 +58,7 @@ async function writeFixture(archivePath: string): Promise<void> {
   await runCli("config", "event_retention", "24h", "--cluster", cluster.directory);
 
   await cluster.stop("SIGTERM");
-  await cluster.start("--set=settings.feed.max_plain_bytes_per_second=1", ...SMALL_SIZE_OPTIONS);
+  await cluster.start("--set=internal.feed.max_plain_bytes_per_second=1", ...SMALL_SIZE_OPTIONS);
   await script.createEveryState();
   await recoverEveryGroup();
   await script.createEveryState();
