@@ -42,7 +42,7 @@
       <artifactId>netty-transport-native-epoll</artifactId>
       <classifier>linux-aarch_64</classifier>
     </dependency>
-    <!-- Netty prefers BoringSSL to the JDK's TLS, whose cipher is slow until it is compiled. See journal/tls.md. -->
+    <!-- Netty prefers BoringSSL to the JDK's TLS, whose cipher is slow until it is compiled. See journal/decisions/tls.md. -->
     <dependency>
       <groupId>io.netty</groupId>
       <artifactId>netty-tcnative-boringssl-static</artifactId>

@@ -1,4 +1,4 @@
-# The tunings that journal/peer-tuning.md compares. Pass this file with --tunings to repeat that on other hardware.
+# The tunings that journal/decisions/peer-tuning.md compares. Pass this file with --tunings to repeat that on other hardware.
 # s: Kafka synced; u: Kafka unsynced; n: NATS; p: partitions or streams; l: linger.ms; r: consumer replicas.
 tunings:
   s: {extends: kafka, topic.flush.messages: 1}

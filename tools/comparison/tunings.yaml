@@ -1,4 +1,4 @@
-# The peers' configurations. docs/contributors/peer-benchmark.md describes the keys; journal/peer-tuning.md has the measurements.
+# The peers' configurations. docs/contributors/peer-benchmark.md describes the keys; journal/decisions/peer-tuning.md has the measurements.
 tunings:
   # Kafka's defaults and its start script's JVM options, with buffers and batches that do not limit the rate.
   kafka:

@@ -1,7 +1,7 @@
 import { test, type TestContext } from "node:test";
 
 export interface KnownBug {
-  /** The id that the bug's file in `journal/` starts with. */
+  /** The id that the bug's file in `journal/bugs/` starts with. */
   bug: string;
   /** A substring of the failure's message. */
   message: string;
@@ -15,7 +15,7 @@ export async function requireFailure({ bug, message }: KnownBug, body: () => unk
     if (String(error).includes(message)) return;
     throw error;
   }
-  throw new Error(`The test of ${bug} passed. Make it a plain test, and remove its line in the README's known issues.`);
+  throw new Error(`The test of ${bug} passed. Make it a plain test, and remove its line in docs/known-issues.md.`);
 }
 
 /** Registers a test that asserts the right behavior of a known bug. It passes only while `body` fails with `message`. */

@@ -26,7 +26,7 @@ export interface ConsumerOptions {
   ackIntervalMs?: number;
   /** The time without data after which the consumer changes gateways. A gateway sends a heartbeat each second. The default is 5,000, or 1,200 with one URL. */
   idleTimeoutMs?: number;
-  /** `zstd` saves bandwidth, but is off by default because it costs CPU (journal/typescript-sdk.md). Use it on a slow link. */
+  /** `zstd` saves bandwidth, but is off by default because it costs CPU (journal/decisions/typescript-sdk.md). Use it on a slow link. */
   compression?: "none" | "zstd";
   /** Called for each connection. If this or `onRetry` throws or rejects, the consumer stops with that error. */
   onConnected?: (connection: Connection) => unknown;

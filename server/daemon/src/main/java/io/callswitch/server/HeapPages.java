@@ -16,7 +16,7 @@ import org.slf4j.LoggerFactory;
  * Touches ZGC's heap, so that requests wait for no page fault, and moves it to huge pages. Those save address
  * translation, and let a killed process close its sockets sooner.
  * {@code -XX:+UseTransparentHugePages} does not apply to that heap, which is shared memory, with Linux's
- * default settings. See journal/node-jvm-data-path.md.
+ * default settings. See journal/decisions/node-jvm-data-path.md.
  */
 final class HeapPages {
     private static final Path MAPPINGS_FILE = Path.of("/proc/self/maps");

@@ -62,7 +62,7 @@ final class HeapSizer {
         retainedBytes = afterMajorCycle ? heap.getUsed() : Math.min(retainedBytes, heap.getUsed());
         long minBytes = warmUpCycleCount < WARM_UP_CYCLE_COUNT ? 0 : heap.getInit();
         long heapBytes = Math.clamp(computeHeapBytes(retainedBytes), minBytes, heap.getMax());
-        // Ignoring small decreases halves the number of collections; see journal/node-jvm.md.
+        // Ignoring small decreases halves the number of collections; see journal/decisions/node-jvm.md.
         if (heapBytes > softMaxBytes || heapBytes < softMaxBytes * 2 / 3) {
             softMaxBytes = heapBytes;
             options.setVMOption("SoftMaxHeapSize", Long.toString(heapBytes));

@@ -26,7 +26,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Loads and compiles the code of commands and streams before real traffic needs it, by running calls through a temporary
  * one-node cluster in this process. That cluster shares no file, secret or port with the real node. See
- * journal/stalls.md.
+ * journal/decisions/stalls.md.
  */
 final class WarmUp {
     private static final Logger LOGGER = LoggerFactory.getLogger(WarmUp.class);

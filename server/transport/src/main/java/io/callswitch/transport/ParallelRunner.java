@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Shares the parts of one large task between the calling thread and helper threads. Each thread claims the next part when
- * it is free, so a helper that wakes late delays nothing. Helpers start on first use. See journal/parallel-stages.md.
+ * it is free, so a helper that wakes late delays nothing. Helpers start on first use. See journal/decisions/parallel-stages.md.
  */
 final class ParallelRunner implements AutoCloseable {
     private static final long PART_MICROS = 250;

@@ -1,7 +1,7 @@
 package io.callswitch.transport;
 
 /**
- * The intervals between a busy thread's rounds. See {@code journal/round-interval.md}.
+ * The intervals between a busy thread's rounds. See {@code journal/decisions/round-interval.md}.
  *
  * @param nearMicros the interval while the round trips between nodes are short
  * @param distantMicros the interval while an event spends most of its latency in the network

@@ -51,7 +51,7 @@ public final class Sockets {
                 .group(scheduler.getEventLoop())
                 .channel(USE_EPOLL ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
                 .option(ChannelOption.SO_REUSEADDR, true)
-                // Otherwise the epoll transport accepts one connection per cycle; see journal/catch-up.md.
+                // Otherwise the epoll transport accepts one connection per cycle; see journal/decisions/catch-up.md.
                 .option(
                         ChannelOption.RECVBUF_ALLOCATOR,
                         new ServerChannelRecvByteBufAllocator()

@@ -13,7 +13,7 @@ import tools.jackson.core.json.JsonFactory;
 /**
  * A strict pull parser of one JSON document, which throws an {@link IllegalArgumentException} or a {@code JacksonException}
  * for malformed input. It reads the structure, integers and plain ASCII strings itself, and leaves other tokens to Jackson.
- * See journal/generator-cache-misses.md.
+ * See journal/decisions/generator-cache-misses.md.
  */
 final class JsonReader {
     private static final JsonFactory FACTORY = JsonFactory.builder()

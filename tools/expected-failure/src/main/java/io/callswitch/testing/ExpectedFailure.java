@@ -11,7 +11,7 @@ import org.junit.jupiter.api.extension.ExtendWith;
 @Retention(RetentionPolicy.RUNTIME)
 @ExtendWith(ExpectedFailureExtension.class)
 public @interface ExpectedFailure {
-    /** The id that the bug's file in {@code journal/} starts with. */
+    /** The id that the bug's file in {@code journal/bugs/} starts with. */
     String bug();
 
     /** A substring of the failure's class name and message, or of one of its causes. */

@@ -40,6 +40,6 @@ public final class ExpectedFailureExtension implements InvocationInterceptor {
             }
             throw failure;
         }
-        fail("The test of " + bug + " passed. Remove its @ExpectedFailure and its line in the README's known issues.");
+        fail("The test of " + bug + " passed. Remove its @ExpectedFailure and its line in docs/known-issues.md.");
     }
 }

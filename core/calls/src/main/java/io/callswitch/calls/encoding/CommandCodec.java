@@ -7,7 +7,7 @@ import io.callswitch.protocol.wire.WireWriter;
 
 /**
  * Encodes commands and results to the same bytes as the generated code. That code has separate methods for each message, which
- * are rarely in the processor's caches. See journal/flat-actions.md.
+ * are rarely in the processor's caches. See journal/decisions/flat-actions.md.
  */
 public final class CommandCodec {
     private static final int USUAL_COMMAND_BYTES = 144;

@@ -11,7 +11,7 @@ import tools.jackson.core.io.JsonStringEncoder;
 
 /**
  * Appends JSON tokens to a reusable array. It exists because strings that are already UTF-8 can be checked eight bytes at
- * a time and copied whole, and every gateway renders every event; see journal/json-rendering.md.
+ * a time and copied whole, and every gateway renders every event; see journal/decisions/json-rendering.md.
  */
 @SuppressWarnings("deprecation") // This String.getBytes allocates nothing, and is exact for ASCII.
 final class JsonBuffer {

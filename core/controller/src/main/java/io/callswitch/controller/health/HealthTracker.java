@@ -2,7 +2,7 @@ package io.callswitch.controller.health;
 
 import io.callswitch.protocol.Health;
 
-/** Derives one node's {@link Health} from a sample of its delay on each tick, with hysteresis. See {@code journal/gray-failures.md}. */
+/** Derives one node's {@link Health} from a sample of its delay on each tick, with hysteresis. See {@code journal/decisions/gray-failures.md}. */
 final class HealthTracker {
     /** An event passes a node two or three times, so a shorter delay leaves it within 200 ms. */
     private static final long MIN_SLOW_DELAY_MICROS = 50_000;

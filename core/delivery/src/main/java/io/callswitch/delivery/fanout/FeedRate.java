@@ -2,7 +2,7 @@ package io.callswitch.delivery.fanout;
 
 import io.callswitch.delivery.DeliverySettings;
 
-/** Measures the feed's recent rate as a multiple of the one for which {@link DeliverySettings} are sized. See journal/delivery-at-high-rates.md. */
+/** Measures the feed's recent rate as a multiple of the one for which {@link DeliverySettings} are sized. See journal/decisions/delivery-at-high-rates.md. */
 final class FeedRate {
     private static final long INTERVAL_MICROS = 1_000_000;
 

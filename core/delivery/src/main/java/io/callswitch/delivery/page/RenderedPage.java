@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 /** A page whose events are all rendered once, by the first thread that needs them. Thread-safe. */
 public final class RenderedPage extends EventPage {
 
-    /** Not a monitor, because a contended one keeps its object alive in young collections; see journal/json-rendering.md. */
+    /** Not a monitor, because a contended one keeps its object alive in young collections; see journal/decisions/json-rendering.md. */
     private final Lock lock = new ReentrantLock();
 
     private final Map<IndexedField, long[]> signaturesByField = new ConcurrentHashMap<>();

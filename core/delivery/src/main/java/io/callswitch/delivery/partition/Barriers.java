@@ -27,7 +27,7 @@ import java.util.stream.Stream;
  * joins that the filter omits. A matching event is a barrier while a dependency in another partition is unacknowledged.
  * It then replaces those dependencies, because it cannot be acknowledged before them. The call keeps those in its own partition, because
  * an acknowledgment by call can cover its events and not theirs. Every dependency has a lower offset than its barrier,
- * so waits form no cycle. See journal/partitioned-subscriptions.md.
+ * so waits form no cycle. See journal/decisions/partitioned-subscriptions.md.
  */
 final class Barriers {
     /** The least number of entries that is worth a pass to remove the acknowledged ones. */

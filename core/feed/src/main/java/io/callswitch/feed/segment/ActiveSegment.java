@@ -29,7 +29,7 @@ final class ActiveSegment implements Segment {
 
     private static final long MAX_SEGMENT_BYTES = 1L << 30;
 
-    /** One large sync would delay the write-ahead log's syncs on the same disk; see journal/event-store.md. */
+    /** One large sync would delay the write-ahead log's syncs on the same disk; see journal/decisions/event-store.md. */
     private static final long USUAL_SYNC_BYTES = 1 << 20;
 
     /** The size within one append, which is large only if the store is behind and must wait for fewer syncs. */

@@ -17,7 +17,7 @@ import io.callswitch.protocol.wire.WireMessage;
 
 /**
  * One live call. Its state stays encoded and is overwritten in place, because the garbage collector would copy each new
- * one; see journal/gateway-cpu.md.
+ * one; see journal/decisions/gateway-cpu.md.
  */
 final class EncodedCall {
     private static final int SPARE_BYTES = 64;

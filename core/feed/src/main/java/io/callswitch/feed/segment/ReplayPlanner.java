@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 public final class ReplayPlanner {
     /**
      * A replay applies only the events of calls that are live at its end, so the distance between checkpoints grows with
-     * their size once a segment is smaller than this many of them. See journal/event-store.md.
+     * their size once a segment is smaller than this many of them. See journal/decisions/event-store.md.
      */
     private static final int CHECKPOINTS_PER_SEGMENT = 4;
 

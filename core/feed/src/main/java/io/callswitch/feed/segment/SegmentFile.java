@@ -21,7 +21,7 @@ final class SegmentFile implements AutoCloseable {
     private static final LZ4Factory LZ4 = LZ4Factory.fastestInstance();
     private static final int HEADER_BYTES = 3 * Integer.BYTES;
 
-    /** A write costs far less per byte at this size than at the size of a block; see journal/feed-storage.md. */
+    /** A write costs far less per byte at this size than at the size of a block; see journal/decisions/feed-storage.md. */
     private static final int WRITE_BYTES = 1 << 20;
 
     private final DiskFile file;

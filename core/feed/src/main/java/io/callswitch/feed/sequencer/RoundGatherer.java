@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Decides when the feed's next entry is complete, so that the aligned rounds of all busy switch nodes share one entry. It only waits
- * for a node that has published in each of its last rounds, so a lightly loaded feed never waits. See {@code journal/feed-rounds.md}.
+ * for a node that has published in each of its last rounds, so a lightly loaded feed never waits. See {@code journal/decisions/feed-rounds.md}.
  */
 final class RoundGatherer {
     /** A node with this many publications in consecutive rounds is busy. */

@@ -45,7 +45,7 @@ final class LiveCallsReader {
     /** A rate over a shorter time would often be low at the peak too, because events are written in bursts. */
     private static final long UNQUERIED_TICK_MICROS = 2_000_000;
 
-    /** Up to 10,000 events/s, following the feed costs a few percent of a core. See journal/event-store.md. */
+    /** Up to 10,000 events/s, following the feed costs a few percent of a core. See journal/decisions/event-store.md. */
     private static final long MAX_UNQUERIED_EVENTS_PER_TICK = 20_000;
 
     /** An overload also lowers the rate, and must not start a replay. */

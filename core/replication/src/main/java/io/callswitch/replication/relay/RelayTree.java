@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The leader's plan of which member sends the log to each learner. Every member gets as many learners as its link
- * carries at the recent rate of the log, nearest to the leader first. See {@code journal/feed-replication.md}.
+ * carries at the recent rate of the log, nearest to the leader first. See {@code journal/decisions/feed-replication.md}.
  */
 final class RelayTree implements Relaying.Router {
     private static final int RATE_WINDOW_TICKS = 5;

@@ -6,7 +6,7 @@ import java.util.List;
 
 /**
  * Loads the calls of many actions into the processor's cache before any of them runs. One action would wait for each step from
- * the table to the call's bytes in turn. A short loop over all calls waits for each step once. See journal/parallel-stages.md.
+ * the table to the call's bytes in turn. A short loop over all calls waits for each step once. See journal/decisions/parallel-stages.md.
  */
 public final class CallPrefetcher {
     /** More calls would evict each other before their use. */

@@ -75,7 +75,7 @@ public final class ConsumerBuilder {
     /**
      * Sets whether the gateway compresses the stream, to about a quarter of its size. It is off by default, because the
      * lengths of compressed frames are a side channel. Turn it on where bandwidth is scarce and the network is trusted.
-     * See journal/stream-compression.md.
+     * See journal/decisions/stream-compression.md.
      */
     public ConsumerBuilder compression(boolean enabled) {
         this.usesCompression = enabled && ZstdLibrary.IS_LOADED;
@@ -106,7 +106,7 @@ public final class ConsumerBuilder {
     /**
      * Does the same as {@link #handleOnIoThread}, and leaves each event in the receive buffer, which saves its allocation. It is off by
      * default, because an event is unreadable after its handler unless that has called {@link Event#getBytes}. Turn it on for a handler
-     * that only forwards {@link Event#getBuffer}. See journal/generator-cache-misses.md.
+     * that only forwards {@link Event#getBuffer}. See journal/decisions/generator-cache-misses.md.
      */
     public ConsumerBuilder handleInPlace() {
         handleOnIoThread();

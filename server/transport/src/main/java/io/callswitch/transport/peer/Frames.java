@@ -9,7 +9,7 @@ import io.netty.buffer.ByteBuf;
 
 /**
  * The frame format: a big-endian 32-bit payload length, an 8-bit channel number and a payload.
- * Payloads pass through arrays, because the array codecs save more than the copy costs (journal/peer-transport.md).
+ * Payloads pass through arrays, because the array codecs save more than the copy costs (journal/decisions/peer-transport.md).
  */
 final class Frames {
     static final int HEADER_BYTES = Integer.BYTES + 1;

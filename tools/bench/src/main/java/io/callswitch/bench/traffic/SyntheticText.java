@@ -4,7 +4,7 @@ import io.callswitch.bench.workload.Workload;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 
-/** Text that compresses about as well as prose with numbers and ids in it. See journal/load-generator.md. */
+/** Text that compresses about as well as prose with numbers and ids in it. See journal/decisions/load-generator.md. */
 final class SyntheticText {
     private static final String RANDOM_CHARACTERS = "abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ0123456789-_";
     // Both are in proportion to the letter frequencies of English.

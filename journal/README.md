@@ -1,0 +1,132 @@
+# Journal
+
+`decisions/` has one file for each design decision: the problem, the options with their measurements, and what failed. An entry describes
+the code of its time; [the manual](../README.md#documentation) describes today's. `bugs/` has the cause of each bug, in a file that starts with its id.
+
+## Where the time goes
+
+[profile-of-0.3.0](decisions/profile-of-0.3.0.md),
+[baseline](decisions/baseline.md),
+[latency-breakdown](decisions/latency-breakdown.md),
+[distance-from-the-floor](decisions/distance-from-the-floor.md),
+[scale](decisions/scale.md),
+[ablations](decisions/ablations.md),
+[peer-tuning](decisions/peer-tuning.md),
+[faults-on-separate-machines](decisions/faults-on-separate-machines.md),
+[stalls](decisions/stalls.md),
+[soak](decisions/soak.md)
+
+## Calls
+
+[call-model](decisions/call-model.md),
+[call-results](decisions/call-results.md),
+[call-size](decisions/call-size.md),
+[encoded-calls](decisions/encoded-calls.md),
+[request-ids](decisions/request-ids.md),
+[bounded-inheritance](decisions/bounded-inheritance.md),
+[bills-under-faults](decisions/bills-under-faults.md),
+[delayed-digits-and-holds](decisions/delayed-digits-and-holds.md),
+[trunk-clocks](decisions/trunk-clocks.md),
+[cluster-time](decisions/cluster-time.md),
+[clock-steps](decisions/clock-steps.md)
+
+## Switch nodes
+
+[threads](decisions/threads.md),
+[parallel-stages](decisions/parallel-stages.md),
+[staged-actions](decisions/staged-actions.md),
+[flat-actions](decisions/flat-actions.md),
+[switch-cpu](decisions/switch-cpu.md),
+[adaptive-rounds](decisions/adaptive-rounds.md),
+[round-interval](decisions/round-interval.md),
+[round-stalls](decisions/round-stalls.md),
+[request-routing](decisions/request-routing.md),
+[owner-routing](decisions/owner-routing.md),
+[routing-creations](decisions/routing-creations.md),
+[admission](decisions/admission.md),
+[overload](decisions/overload.md),
+[node-budgets](decisions/node-budgets.md)
+
+## Replication and storage
+
+[raft-roles](decisions/raft-roles.md),
+[replication-commit-path](decisions/replication-commit-path.md),
+[replication-failure-detection](decisions/replication-failure-detection.md),
+[replication-membership](decisions/replication-membership.md),
+[flat-replication](decisions/flat-replication.md),
+[peer-transport](decisions/peer-transport.md),
+[codecs](decisions/codecs.md),
+[cut-links](decisions/cut-links.md),
+[slow-leaders](decisions/slow-leaders.md),
+[gray-failures](decisions/gray-failures.md),
+[wal-segments](decisions/wal-segments.md),
+[wal-recovery](decisions/wal-recovery.md),
+[disk-budget](decisions/disk-budget.md),
+[cluster-restart](decisions/cluster-restart.md)
+
+## The feed
+
+[feed-sequencing](decisions/feed-sequencing.md),
+[feed-rounds](decisions/feed-rounds.md),
+[feed-leader](decisions/feed-leader.md),
+[feed-replication](decisions/feed-replication.md),
+[feed-stage](decisions/feed-stage.md),
+[feed-storage](decisions/feed-storage.md),
+[feed-throughput](decisions/feed-throughput.md),
+[direct-merge](decisions/direct-merge.md),
+[event-store](decisions/event-store.md),
+[call-history](decisions/call-history.md)
+
+## Delivery and SDKs
+
+[fan-out](decisions/fan-out.md),
+[delivery-rounds](decisions/delivery-rounds.md),
+[delivery-at-high-rates](decisions/delivery-at-high-rates.md),
+[catch-up](decisions/catch-up.md),
+[json-rendering](decisions/json-rendering.md),
+[gateway-cpu](decisions/gateway-cpu.md),
+[stream-balance](decisions/stream-balance.md),
+[stream-compression](decisions/stream-compression.md),
+[application-isolation](decisions/application-isolation.md),
+[partitioned-subscriptions](decisions/partitioned-subscriptions.md),
+[descriptor-budget](decisions/descriptor-budget.md),
+[java-sdk-failover](decisions/java-sdk-failover.md),
+[typescript-sdk](decisions/typescript-sdk.md),
+[sdks-behind-proxies](decisions/sdks-behind-proxies.md),
+[api-descriptions](decisions/api-descriptions.md),
+[examples](decisions/examples.md)
+
+## Operation
+
+[controller](decisions/controller.md),
+[cluster-settings](decisions/cluster-settings.md),
+[versions](decisions/versions.md),
+[backup](decisions/backup.md),
+[disaster-recovery](decisions/disaster-recovery.md),
+[unique-offsets-and-ids](decisions/unique-offsets-and-ids.md),
+[credential-changes](decisions/credential-changes.md),
+[operator-security](decisions/operator-security.md),
+[tls](decisions/tls.md),
+[node-jvm](decisions/node-jvm.md),
+[node-jvm-data-path](decisions/node-jvm-data-path.md),
+[systemd](decisions/systemd.md),
+[console](decisions/console.md)
+
+## Tests and benchmarks
+
+[simulation](decisions/simulation.md),
+[replication-simulation](decisions/replication-simulation.md),
+[audit](decisions/audit.md),
+[checker-throughput](decisions/checker-throughput.md),
+[load-generator](decisions/load-generator.md),
+[generator-cpu](decisions/generator-cpu.md),
+[generator-profile](decisions/generator-profile.md),
+[generator-cache-misses](decisions/generator-cache-misses.md),
+[benchmark-runner](decisions/benchmark-runner.md),
+[gray-faults-in-bench](decisions/gray-faults-in-bench.md),
+[local-partitions](decisions/local-partitions.md),
+[test-duration](decisions/test-duration.md),
+[design-review](decisions/design-review.md),
+[dependency-review](decisions/dependency-review.md),
+[manual-review](decisions/manual-review.md),
+[safety-review](decisions/safety-review.md)
