@@ -14,3 +14,4 @@ faults: []
 repeat_faults: false
 server_cores: 0
 limits: []
+node_settings: {}

@@ -16,7 +16,9 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.ForkJoinPool;
 import org.jspecify.annotations.Nullable;
 
@@ -73,7 +75,11 @@ public final class Bench {
     private BenchResult runOnNewCluster(BenchOptions.NewCluster target) {
         var selectors = NodeSelectors.fromNodes(target.plan().nodes(), NodePlan::id, NodePlan::roles);
         selectors.checkFaults(options.workload(), faults);
-        try (var run = new LocalRun(target, selectors.findTargets(faults), listener)) {
+        Map<String, String> settings = new LinkedHashMap<>(workload.nodeSettings());
+        settings.putAll(target.plan().settings());
+        var configuredTarget = new BenchOptions.NewCluster(
+                target.plan().withSettings(settings), target.directory(), target.jvmOptions());
+        try (var run = new LocalRun(configuredTarget, selectors.findTargets(faults), listener)) {
             BenchResult result = runOnCluster(run.getCluster().getClusterFile(), run.getCluster());
             run.setPassed(result.passed());
             return result;

@@ -5,6 +5,7 @@ import io.callswitch.bench.cluster.TargetCluster;
 import io.callswitch.bench.consumers.ConsumerFleet;
 import io.callswitch.bench.consumers.DeliveryStatistics;
 import io.callswitch.bench.consumers.FeedCounts;
+import io.callswitch.bench.measurement.CpuTimes;
 import io.callswitch.bench.measurement.LatencyTimeline;
 import io.callswitch.bench.measurement.RunClock;
 import io.callswitch.bench.report.BenchResult;
@@ -51,7 +52,8 @@ final class BenchRun implements AutoCloseable {
     private final ServerMetrics metrics;
     private final FaultInjector injector;
     private final Timeline timeline;
-    private final ScheduledExecutorService samplers = Executors.newScheduledThreadPool(2);
+    private final ScheduledExecutorService samplers = Executors.newScheduledThreadPool(3);
+    private final FileDescriptors descriptors = new FileDescriptors();
     private final List<String> errors = new ArrayList<>();
 
     BenchRun(BenchOptions options, Workload workload, TargetCluster cluster, Checker checker, BenchListener listener) {
@@ -75,6 +77,7 @@ final class BenchRun implements AutoCloseable {
 
     BenchResult runStages(List<Fault> faults) {
         listener.onStatus("Connecting the consumers");
+        FileDescriptors.checkCapacity(consumers.countPeakStreams(faults), cluster);
         consumers.connectConsumers();
         clock.sleepUntil(0);
         int firstSecond = RunClock.toSecondIndex(clock.getMicros());
@@ -86,6 +89,7 @@ final class BenchRun implements AutoCloseable {
         long endMicros = clock.getMicros();
         Verdict verdict = finishHistory();
         errors.addAll(consumers.listFailures());
+        errors.addAll(descriptors.listErrors());
         ActionStatistics actions = traffic.collectStatistics();
         DeliveryStatistics deliveries = consumers.collectStatistics();
         LatencyTimeline latencies = deliveries.getLiveTimeline();
@@ -95,7 +99,7 @@ final class BenchRun implements AutoCloseable {
                 deliveries,
                 consumers.getFeedCounts(),
                 latencies.collectLatencies(firstSecond, firstSecond + COLD_START_SECONDS - 1),
-                injector.collectResults(endMicros, latencies, actions.getCommandTimeline()),
+                injector.collectResults(endMicros, deliveries, actions.getCommandTimeline()),
                 timeline.collectSeconds(latencies));
         return measurements.createResult(options.workload(), plan, options.seed(), verdict, errors);
     }
@@ -111,6 +115,7 @@ final class BenchRun implements AutoCloseable {
     private void warmUp() {
         listener.onStatus("Setting up " + plan.getLiveCallCount() + " calls");
         var _ = samplers.scheduleWithFixedDelay(timeline::sampleSecond, 0, 1, TimeUnit.MILLISECONDS);
+        var _ = samplers.scheduleWithFixedDelay(descriptors::sampleUsage, 1, 5, TimeUnit.SECONDS);
         traffic.startFill();
         // A first scrape loads classes in every process, which must not delay a measured action.
         samplers.execute(new ServerMetrics(cluster)::scrapeNodes);
@@ -135,7 +140,7 @@ final class BenchRun implements AutoCloseable {
             var _ = samplers.scheduleWithFixedDelay(
                     metrics::scrapeNodes, SCRAPE_INTERVAL_SECONDS, SCRAPE_INTERVAL_SECONDS, TimeUnit.SECONDS);
         }
-        double startCpuSeconds = getOwnCpuSeconds();
+        var startTimes = CpuTimes.readTimes();
         FeedCounts startCounts = consumers.getFeedCounts();
         clock.startMeasurement();
         long endMicros = clock.getMicros() + RunClock.toMicros(plan.durationSeconds());
@@ -152,7 +157,7 @@ final class BenchRun implements AutoCloseable {
         }
         FeedCounts endCounts = consumers.getFeedCounts();
         clock.endMeasurement();
-        double generatorCpuSeconds = getOwnCpuSeconds() - startCpuSeconds;
+        var endTimes = CpuTimes.readTimes();
         samplers.shutdownNow();
         metrics.scrapeNodes();
         traffic.stopActions();
@@ -162,7 +167,8 @@ final class BenchRun implements AutoCloseable {
                 endCounts,
                 metrics.getTotalsByNodeId(),
                 metrics.getTotalsByRole(),
-                generatorCpuSeconds);
+                endTimes.processSeconds() - startTimes.processSeconds(),
+                endTimes.getStealFractionSince(startTimes));
     }
 
     private Verdict finishHistory() {
@@ -221,9 +227,5 @@ final class BenchRun implements AutoCloseable {
             clock.sleepFor(POLL_SECONDS);
         }
         return true;
-    }
-
-    private static double getOwnCpuSeconds() {
-        return ProcessHandle.current().info().totalCpuDuration().orElseThrow().toMillis() / 1e3;
     }
 }

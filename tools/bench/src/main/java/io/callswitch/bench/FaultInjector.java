@@ -5,6 +5,7 @@ import io.callswitch.bench.cluster.NodeUsage;
 import io.callswitch.bench.cluster.ServerMetrics;
 import io.callswitch.bench.cluster.TargetCluster;
 import io.callswitch.bench.consumers.ConsumerFleet;
+import io.callswitch.bench.consumers.DeliveryStatistics;
 import io.callswitch.bench.measurement.LatencyTimeline;
 import io.callswitch.bench.measurement.RunClock;
 import io.callswitch.bench.report.FaultResult;
@@ -12,7 +13,6 @@ import io.callswitch.bench.traffic.Traffic;
 import io.callswitch.bench.workload.Fault;
 import io.callswitch.checker.Checker;
 import io.callswitch.client.Administration;
-import io.callswitch.client.consumer.EventConsumer;
 import io.callswitch.launcher.ClusterFile;
 import io.callswitch.launcher.CpuLimit;
 import io.callswitch.launcher.LaunchException;
@@ -33,15 +33,13 @@ import tools.jackson.databind.JsonNode;
 
 /** Injects and repairs a workload's faults, one at a time, on the calling thread. */
 final class FaultInjector {
-    private static final double POLL_SECONDS = 0.05;
-    private static final double CATCH_UP_TIMEOUT_SECONDS = 300;
 
     private final TargetCluster cluster;
     private final NodeSelectors selectors;
     private final double scale;
     private final Traffic traffic;
     private final ConsumerFleet consumers;
-    private final Checker checker;
+    private final ConsumerFaultInjector consumerFaults;
     private final ServerMetrics metrics;
     private final RunClock clock;
     private final BenchListener listener;
@@ -61,7 +59,7 @@ final class FaultInjector {
         this.scale = scale;
         this.traffic = traffic;
         this.consumers = consumers;
-        this.checker = checker;
+        consumerFaults = new ConsumerFaultInjector(consumers, checker, clock);
         this.metrics = metrics;
         this.clock = clock;
         this.listener = listener;
@@ -91,7 +89,7 @@ final class FaultInjector {
         }
     }
 
-    List<FaultResult> collectResults(long endMicros, LatencyTimeline deliveries, LatencyTimeline commands) {
+    List<FaultResult> collectResults(long endMicros, DeliveryStatistics deliveries, LatencyTimeline commands) {
         return IntStream.range(0, injections.size())
                 .mapToObj(index -> injections
                         .get(index)
@@ -201,7 +199,9 @@ final class FaultInjector {
                         0,
                         null,
                         new Surge(traffic, consumers, clock).runSurge(fault));
-            case PAUSE_CONSUMERS -> pauseConsumers(fault, consumers.listGroup(target));
+            case PAUSE_CONSUMERS -> consumerFaults.pauseConsumers(fault);
+            case CONNECT_CONSUMERS -> consumerFaults.connectConsumers(fault);
+            case STOP_CONSUMERS -> consumerFaults.stopConsumers(fault);
         };
     }
 
@@ -286,26 +286,6 @@ final class FaultInjector {
             nodeIds.forEach(nodeId -> repair.accept(local, nodeId));
             nodeIds.forEach(local::waitUntilReady);
         }));
-    }
-
-    private Outcome pauseConsumers(Fault fault, List<EventConsumer> group) {
-        group.forEach(EventConsumer::pause);
-        long durationMicros = measureMicros(() -> clock.sleepFor(fault.seconds()));
-        group.forEach(EventConsumer::resume);
-        return new Outcome(durationMicros, measureMicros(() -> waitUntilCaughtUp(group)));
-    }
-
-    private void waitUntilCaughtUp(List<EventConsumer> group) {
-        long deadlineMicros = clock.getMicros() + RunClock.toMicros(CATCH_UP_TIMEOUT_SECONDS);
-        while (clock.getMicros() < deadlineMicros) {
-            long headOffset = checker.getHeadOffset();
-            clock.sleepFor(POLL_SECONDS);
-            if (group.stream()
-                    .allMatch(consumer -> consumer.getProcessedOffset() >= headOffset
-                            || consumer.getCompletion().isDone())) {
-                return;
-            }
-        }
     }
 
     private long measureMicros(Runnable task) {

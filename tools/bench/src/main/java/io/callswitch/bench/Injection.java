@@ -2,12 +2,15 @@ package io.callswitch.bench;
 
 import io.callswitch.bench.cluster.NodeUsage;
 import io.callswitch.bench.consumers.ConsumerFleet;
+import io.callswitch.bench.consumers.DeliveryStatistics;
 import io.callswitch.bench.measurement.Latency;
 import io.callswitch.bench.measurement.LatencyTimeline;
 import io.callswitch.bench.measurement.RunClock;
 import io.callswitch.bench.report.FaultResult;
 import io.callswitch.bench.workload.Fault;
+import java.util.List;
 import java.util.LongSummaryStatistics;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -28,12 +31,25 @@ record Injection(
     private static final int ADAPTATION_SECONDS = 3;
     private static final int RECOVERY_SECONDS = 5;
 
-    /** The length of a fault and of its repair, and the figures that only some types have. */
+    /**
+     * The length of a fault and of its repair, and the figures that only some types have.
+     *
+     * @param readyMicrosByGroup for each group that the fault paused or connected, when the last of its streams was open
+     */
     record Outcome(
             long durationMicros,
             long recoveryMicros,
             @Nullable Double offlineMs,
-            FaultResult.@Nullable Surge surge) {
+            FaultResult.@Nullable Surge surge,
+            Map<String, Long> readyMicrosByGroup) {
+        Outcome(
+                long durationMicros,
+                long recoveryMicros,
+                @Nullable Double offlineMs,
+                FaultResult.@Nullable Surge surge) {
+            this(durationMicros, recoveryMicros, offlineMs, surge, Map.of());
+        }
+
         Outcome(long durationMicros, long recoveryMicros) {
             this(durationMicros, recoveryMicros, null, null);
         }
@@ -44,8 +60,9 @@ record Injection(
             @Nullable Injection next,
             long runEndMicros,
             ConsumerFleet consumers,
-            LatencyTimeline deliveries,
+            DeliveryStatistics statistics,
             LatencyTimeline commands) {
+        LatencyTimeline deliveries = statistics.getLiveTimeline();
         int firstSecond = getFirstSecond();
         int lastSecond = Math.max(
                 firstSecond + 1, next == null ? RunClock.toSecondIndex(runEndMicros) : next.getFirstSecond() - 1);
@@ -53,6 +70,18 @@ record Injection(
         int repairSecond = RunClock.toSecondIndex(repairMicros);
         // The last fault's backlog may outlast the measurement.
         long endMicros = next == null ? runEndMicros + Latency.INFINITE_MICROS : next.startMicros;
+        List<FaultResult.CatchUp> catchUps = outcome.readyMicrosByGroup().entrySet().stream()
+                .map(group -> measureCatchUp(
+                        group.getKey(),
+                        statistics.getGroup(group.getKey()).getTimeline(),
+                        repairMicros,
+                        group.getValue(),
+                        endMicros))
+                .toList();
+        double catchUpMs = catchUps.stream()
+                .mapToDouble(FaultResult.CatchUp::durationMs)
+                .reduce(deliveries.getCatchUpMillis(repairMicros, endMicros), Math::max);
+        int caughtUpSecond = RunClock.toSecondIndex(repairMicros + (long) (catchUpMs * 1e3));
         return new FaultResult(
                 type.getName(),
                 target,
@@ -77,7 +106,18 @@ record Injection(
                 usageChange.getHandoffCount(),
                 gatewayGrowthMib,
                 outcome.offlineMs(),
-                outcome.surge());
+                outcome.surge(),
+                catchUpMs,
+                catchUps.isEmpty() ? null : statistics.findWorstLiveP99(repairSecond, caughtUpSecond),
+                catchUps);
+    }
+
+    private static FaultResult.CatchUp measureCatchUp(
+            String groupName, LatencyTimeline timeline, long repairMicros, long readyMicros, long endMicros) {
+        double durationMs =
+                Math.max(timeline.getCatchUpMillis(repairMicros, endMicros), (readyMicros - repairMicros) / 1e3);
+        long actionCount = timeline.countBehindActions(repairMicros, repairMicros + (long) (durationMs * 1e3));
+        return new FaultResult.CatchUp(groupName, durationMs, Math.rint(actionCount * 1e3 / Math.max(1, durationMs)));
     }
 
     private int getFirstSecond() {

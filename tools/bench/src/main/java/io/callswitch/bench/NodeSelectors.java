@@ -14,8 +14,13 @@ import java.util.stream.Stream;
 
 /** Resolves the names by which faults refer to nodes. */
 record NodeSelectors(Map<String, List<NodeRole>> rolesByNodeId) {
-    private static final List<String> NAMES =
-            List.of(Fault.FEED_LEADER, Fault.FEED_FOLLOWER, Fault.EACH_NODE, Fault.ALL_NODES, Fault.SWITCH_NODES);
+    private static final List<String> NAMES = List.of(
+            Fault.FEED_LEADER,
+            Fault.FEED_FOLLOWER,
+            Fault.EACH_NODE,
+            Fault.ALL_NODES,
+            Fault.SWITCH_NODES,
+            Fault.GATEWAY_NODES);
 
     static <T> NodeSelectors fromNodes(List<T> nodes, Function<T, String> id, Function<T, List<NodeRole>> roles) {
         return new NodeSelectors(
@@ -42,6 +47,7 @@ record NodeSelectors(Map<String, List<NodeRole>> rolesByNodeId) {
                         .filter(nodeId -> !nodeId.equals(feedLeaderId))
                         .toList();
             case Fault.SWITCH_NODES -> streamNodeIds(NodeRole.SWITCH).toList();
+            case Fault.GATEWAY_NODES -> streamNodeIds(NodeRole.GATEWAY).toList();
             case Fault.EACH_NODE, Fault.ALL_NODES -> List.copyOf(rolesByNodeId.keySet());
             default -> List.of(selector);
         };

@@ -183,6 +183,24 @@ class RunningClusterTest {
     }
 
     @Test
+    void checksLateGroupsAndParallelHandlers() throws IOException {
+        BenchResult result = runWorkload("""
+                extends: demo
+                fill_seconds: 0.5
+                warm_up_seconds: 0
+                consumers:
+                  leaving: {count: 2, filter: queue}
+                  late: {count: 1, partitions: 2, lag_seconds: 2, handler: {min_ms: 1, max_ms: 3, parallelism: 16}}
+                faults: [{type: stop_consumers, target: leaving}, {type: connect_consumers, target: late}]
+                limits: [{figure: catch_up_rate, group: late, min: 1}, {figure: live_p99_ms, max: 0}]
+                """, null);
+
+        assertThat(result.passed()).as(TextReport.formatResult(result)).isTrue();
+        assertThat(result.checked().unverified()).isZero();
+        assertThat(result.getLimitResults()).allMatch(limit -> limit.value() > 0);
+    }
+
+    @Test
     void repeatsFaultsUntilThePhasesEnd() throws IOException {
         BenchResult result = runWorkload("""
                 extends: demo

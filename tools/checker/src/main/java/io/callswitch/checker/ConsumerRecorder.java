@@ -17,7 +17,6 @@ public final class ConsumerRecorder {
     private final EventFilter filter;
     private final boolean unfiltered;
     private final @Nullable SubscriptionPartition partition;
-    private final PartitionOrder.@Nullable Deliveries orderedDeliveries;
     private final LongArrayList unwrittenOrdinals = new LongArrayList();
     private final LongArrayList unwrittenOffsets = new LongArrayList();
     private final IntArrayList unwrittenHashes = new IntArrayList();
@@ -26,6 +25,7 @@ public final class ConsumerRecorder {
 
     private int unverifiedLength;
     private Acknowledgments acknowledgments = new Acknowledgments();
+    private PartitionOrder.@Nullable Deliveries orderedDeliveries;
     private StreamVerifier stream;
     private long position;
     private long highestPosition;
@@ -98,11 +98,35 @@ public final class ConsumerRecorder {
         recordDelivery(offset, contentHash);
     }
 
-    synchronized void recordOrdinal(long offset, long ordinal) {
+    /** Returns the recorder of a partition whose handler runs in parallel. Call it before any event, and record all events there. */
+    public synchronized ParallelRecorder createParallelRecorder() {
+        return new ParallelRecorder(this, position);
+    }
+
+    /** A serial handler gets each call's events in offset order, so only a parallel one needs ordinals with {@code order: call}. */
+    synchronized PartitionOrder.Deliveries requireCallOrder() {
+        if (partition == null) {
+            throw new IllegalArgumentException("consumer " + name + " is not a partition");
+        }
+        writeObservation(new Observation.Parallel(id));
+        orderedDeliveries = checker.addToPartitionOrder(partition, position);
+        return orderedDeliveries;
+    }
+
+    synchronized void recordHandlerCall(long offset, long startOrdinal, long endOrdinal) {
+        history.write(new Observation.HandlerCall(id, offset, startOrdinal, endOrdinal));
+        getOrderedDeliveries().addDelivery(offset, startOrdinal, endOrdinal);
+    }
+
+    private PartitionOrder.Deliveries getOrderedDeliveries() {
         if (orderedDeliveries == null) {
             throw new IllegalArgumentException("consumer " + name + " is not a causal partition");
         }
-        orderedDeliveries.addDelivery(offset, ordinal);
+        return orderedDeliveries;
+    }
+
+    synchronized void recordOrdinal(long offset, long ordinal) {
+        getOrderedDeliveries().addDelivery(offset, ordinal, ordinal);
         if (history.isEnabled()) {
             unwrittenOrdinals.add(ordinal);
         }

@@ -74,6 +74,9 @@ public final class HistoryFile {
             case Observation.Partition line ->
                 consumers.add(checker.addPartition(line.partition(), line.filter(), line.afterOffset()));
             case Observation.Ordinals line -> replayOrdinals(line);
+            case Observation.Parallel line -> getConsumer(line.consumer()).requireCallOrder();
+            case Observation.HandlerCall line ->
+                getConsumer(line.consumer()).recordHandlerCall(line.offset(), line.startOrdinal(), line.endOrdinal());
             case Observation.Connection line ->
                 getConsumer(line.consumer()).recordConnection(line.consumerEpoch(), line.afterOffset());
             case Observation.Deliveries line -> replayDeliveries(line);

@@ -21,6 +21,8 @@ import tools.jackson.databind.JsonNode;
     @JsonSubTypes.Type(value = Observation.Consumer.class, name = "consumer"),
     @JsonSubTypes.Type(value = Observation.Partition.class, name = "partition"),
     @JsonSubTypes.Type(value = Observation.Ordinals.class, name = "ordinals"),
+    @JsonSubTypes.Type(value = Observation.Parallel.class, name = "parallel"),
+    @JsonSubTypes.Type(value = Observation.HandlerCall.class, name = "handler_call"),
     @JsonSubTypes.Type(value = Observation.Connection.class, name = "connection"),
     @JsonSubTypes.Type(value = Observation.Deliveries.class, name = "deliveries"),
     @JsonSubTypes.Type(value = Observation.Progress.class, name = "progress"),
@@ -75,6 +77,10 @@ sealed interface Observation {
     record Partition(SubscriptionPartition partition, EventFilter filter, long afterOffset) implements Observation {}
 
     record Ordinals(int consumer, List<Long> offsets, List<Long> ordinals) implements Observation {}
+
+    record Parallel(int consumer) implements Observation {}
+
+    record HandlerCall(int consumer, long offset, long startOrdinal, long endOrdinal) implements Observation {}
 
     record Connection(int consumer, long consumerEpoch, long afterOffset) implements Observation {}
 

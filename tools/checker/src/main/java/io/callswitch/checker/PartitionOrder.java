@@ -11,7 +11,8 @@ import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Checks causal order across the recorded partitions of one subscription. Deliveries get ordinals from one counter, and the first
- * delivery of an event must have a higher one than those of all its ancestors. Thread-safe.
+ * delivery of an event must have a higher one than those of all its ancestors. A parallel handler's call takes one ordinal at its start and
+ * one at its end. With {@code order: call}, only the earlier events of the same call are ancestors. Thread-safe.
  */
 final class PartitionOrder {
     private static final int VERIFY_INTERVAL_EVENTS = 1024;
@@ -28,6 +29,10 @@ final class PartitionOrder {
     /** The highest ordinal among the deliveries of each live call and its ancestors. */
     private final Long2LongMap ordinalsByCall = new Long2LongOpenHashMap();
 
+    private record Ordinals(long start, long end) {
+        static final Ordinals UNDELIVERED = new Ordinals(0, 0);
+    }
+
     /** The first deliveries of one partition that are not verified. */
     final class Deliveries {
         private final LongQueue offsetsAndOrdinals = new LongQueue();
@@ -37,11 +42,12 @@ final class PartitionOrder {
             return deliveryCount.incrementAndGet();
         }
 
-        synchronized void addDelivery(long offset, long ordinal) {
+        synchronized void addDelivery(long offset, long startOrdinal, long endOrdinal) {
             if (offset > position) {
                 position = offset;
                 offsetsAndOrdinals.add(offset);
-                offsetsAndOrdinals.add(ordinal);
+                offsetsAndOrdinals.add(startOrdinal);
+                offsetsAndOrdinals.add(endOrdinal);
             }
         }
 
@@ -53,15 +59,14 @@ final class PartitionOrder {
             return position;
         }
 
-        /** Returns 0 if the event at {@code offset} was not delivered. */
-        private synchronized long removeOrdinal(long offset) {
-            long ordinal = 0;
+        private synchronized Ordinals removeOrdinals(long offset) {
+            Ordinals ordinals = Ordinals.UNDELIVERED;
             while (!offsetsAndOrdinals.isEmpty() && offsetsAndOrdinals.get(0) <= offset) {
                 boolean found = offsetsAndOrdinals.remove() == offset;
-                long removed = offsetsAndOrdinals.remove();
-                ordinal = found ? removed : 0;
+                var removed = new Ordinals(offsetsAndOrdinals.remove(), offsetsAndOrdinals.remove());
+                ordinals = found ? removed : Ordinals.UNDELIVERED;
             }
-            return ordinal;
+            return ordinals;
         }
     }
 
@@ -107,15 +112,16 @@ final class PartitionOrder {
         long callHash = hashCallId(event.callId());
         long ancestorOrdinal = ordinalsByCall.get(callHash);
         for (Event.RelatedCall source : event.sources()) {
-            ancestorOrdinal = Math.max(ancestorOrdinal, ordinalsByCall.remove(hashCallId(source.callId())));
+            long sourceOrdinal = ordinalsByCall.remove(hashCallId(source.callId()));
+            ancestorOrdinal = Math.max(ancestorOrdinal, first.causal() ? sourceOrdinal : 0);
         }
         int index = SubscriptionPartition.parseShard(event.callId()) % first.count();
         Deliveries deliveries = deliveriesByIndex.get(index);
-        long ordinal = deliveries == null ? 0 : deliveries.removeOrdinal(event.offset());
-        if (ordinal != 0 && ordinal < ancestorOrdinal) {
+        Ordinals ordinals = deliveries == null ? Ordinals.UNDELIVERED : deliveries.removeOrdinals(event.offset());
+        if (ordinals.start() != 0 && ordinals.start() < ancestorOrdinal) {
             findings.report(
                     Rule.PARTITION_BEFORE_ANCESTOR,
-                    "partition %d of %s got offset %d (%s %s#%d) before another partition got one of its ancestors"
+                    "partition %d of %s got offset %d (%s %s#%d) before one of its ancestors was handled"
                             .formatted(
                                     index,
                                     first.subscription(),
@@ -124,13 +130,16 @@ final class PartitionOrder {
                                     event.callId(),
                                     event.sequence()));
         }
-        long highestOrdinal = Math.max(ordinal, ancestorOrdinal);
+        long highestOrdinal = Math.max(ordinals.end(), ancestorOrdinal);
         if (event.type().equals("call.ended")) {
             ordinalsByCall.remove(callHash);
         } else if (event.targets().isEmpty()) {
             ordinalsByCall.put(callHash, highestOrdinal);
         } else {
-            event.targets().forEach(target -> ordinalsByCall.put(hashCallId(target.callId()), highestOrdinal));
+            for (Event.RelatedCall target : event.targets()) {
+                boolean ordered = first.causal() || target.callId().equals(event.callId());
+                ordinalsByCall.put(hashCallId(target.callId()), ordered ? highestOrdinal : 0);
+            }
         }
     }
 }

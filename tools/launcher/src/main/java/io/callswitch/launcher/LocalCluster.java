@@ -110,6 +110,11 @@ public final class LocalCluster implements AutoCloseable {
         return getChild(nodeId).getHandle();
     }
 
+    /** Returns whether {@link #getClusterFile} gives clients the URL of a relay for the node. */
+    public boolean hasHttpRelay(String nodeId) {
+        return relayUrls.containsKey(nodeId);
+    }
+
     public Path getLogFile(String nodeId) {
         return directory.getLogFile(nodeId);
     }

@@ -102,6 +102,14 @@ public final class TargetCluster implements AutoCloseable {
         return List.of(clusterFile.getNode(nodeId).getUri());
     }
 
+    /** Returns the part of the gateways that clients reach through a relay in this process. */
+    public double getRelayedGatewayFraction() {
+        return clusterFile.getNodesWithRole(NodeRole.GATEWAY).stream()
+                .mapToInt(node -> localCluster != null && localCluster.hasHttpRelay(node.id()) ? 1 : 0)
+                .average()
+                .orElse(0);
+    }
+
     /** Configures a client that runs on {@code clientScheduler}. */
     public ClientBuilder configureClient(EventLoopScheduler clientScheduler, Workload.Retries retries) {
         return configureClient(clientScheduler)

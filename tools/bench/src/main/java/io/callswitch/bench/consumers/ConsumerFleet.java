@@ -6,6 +6,7 @@ import io.callswitch.bench.measurement.RunClock;
 import io.callswitch.bench.traffic.ClientPacing;
 import io.callswitch.bench.traffic.TrafficPlan;
 import io.callswitch.bench.workload.ConsumerGroup;
+import io.callswitch.bench.workload.Fault;
 import io.callswitch.checker.Checker;
 import io.callswitch.client.CallswitchClient;
 import io.callswitch.client.consumer.ConsumerBuilder;
@@ -19,16 +20,25 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
-import java.util.stream.Gatherers;
+import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** All consumers of a run, spread over a few threads. The one from which the feed is counted has the first to itself. */
+/**
+ * All consumers of a run, spread over a few threads. The one from which the feed is counted has the first to itself. Groups
+ * that are not live have separate threads, so that their backlogs delay the live ones only inside the cluster.
+ */
 public final class ConsumerFleet implements AutoCloseable {
 
     private static final int CONCURRENT_REQUEST_COUNT = 100;
@@ -37,7 +47,8 @@ public final class ConsumerFleet implements AutoCloseable {
     private final TrafficPlan plan;
     private final RunClock clock;
     private final Checker checker;
-    private final @Nullable Instant startTime;
+    private final List<StreamSpecification> specifications;
+    private final int liveThreadCount;
     private final RunSubscriptions subscriptions;
     private final OtherCallsStalls otherCallsStalls;
     private final FeedObserver observer;
@@ -57,18 +68,21 @@ public final class ConsumerFleet implements AutoCloseable {
             Checker checker,
             int threadCount,
             @Nullable Instant startTime) {
-        this.startTime = startTime;
         this.cluster = cluster;
         this.plan = plan;
         this.clock = clock;
         this.checker = checker;
+        specifications = StreamSpecification.listStreams(plan, cluster.getRunId(), startTime);
+        // The first consumer is live and unfiltered, and starts at the lowest offset, where the history begins.
+        specifications.sort(Comparator.comparing(specification -> !specification.canSupplyHistory()));
         subscriptions = new RunSubscriptions(cluster);
         otherCallsStalls = new OtherCallsStalls(cluster.getSwitchNodeIds());
         observer = new FeedObserver(clock, otherCallsStalls);
         // With a multiple of the gateways' number, each thread reads one gateway, which then wakes fewer threads.
         int gatewayCount = cluster.getGatewayUrls(null).size();
-        int usedThreadCount = threadCount < gatewayCount ? threadCount : threadCount / gatewayCount * gatewayCount;
-        for (int index = 0; index <= usedThreadCount; index++) {
+        liveThreadCount = threadCount < gatewayCount ? threadCount : threadCount / gatewayCount * gatewayCount;
+        int poolCount = specifications.stream().allMatch(StreamSpecification::live) ? 1 : 2;
+        for (int index = 0; index <= poolCount * liveThreadCount; index++) {
             EventLoopScheduler scheduler = ClientSchedulers.startScheduler(
                     "consumers-" + index, ClientPacing.selectForPlan(plan).consumerCycleMicros());
             threads.add(new ConsumerThread(
@@ -79,12 +93,29 @@ public final class ConsumerFleet implements AutoCloseable {
         }
     }
 
-    /** Creates the subscriptions, and returns once every consumer is connected. */
+    /** Returns the most streams that are open at once, if {@code faults} run. */
+    public int countPeakStreams(List<Fault> faults) {
+        long openCount = specifications.stream()
+                .filter(stream -> !stream.group().connectsLate())
+                .count();
+        long peakCount = openCount;
+        for (Fault fault : faults) {
+            long targetCount = specifications.stream()
+                    .filter(stream -> stream.isTargetOf(fault))
+                    .count();
+            openCount += switch (fault.type()) {
+                case CONNECT_CONSUMERS -> targetCount;
+                case STOP_CONSUMERS -> -targetCount;
+                default -> 0;
+            };
+            peakCount = Math.max(peakCount, openCount);
+        }
+        return (int) peakCount;
+    }
+
+    /** Creates the subscriptions, and returns once every consumer is connected, except for the late groups. */
     public void connectConsumers() {
         Runtime.getRuntime().addShutdownHook(cleanupHook);
-        List<StreamSpecification> specifications = StreamSpecification.listStreams(plan, cluster.getRunId(), startTime);
-        // The first consumer is live and unfiltered, and starts at the lowest offset, where the history begins.
-        specifications.sort(Comparator.comparing(specification -> !specification.canSupplyHistory()));
         if (specifications.isEmpty() || !specifications.getFirst().canSupplyHistory()) {
             throw new LaunchException("Partition " + plan.partition().number()
                     + " has no unfiltered consumer. Use fewer partitions, or more unfiltered consumers.");
@@ -92,31 +123,70 @@ public final class ConsumerFleet implements AutoCloseable {
         FeedStart.findOffset(cluster.getClient()).ifPresent(checker::recordFeedStart);
         long historyOffset =
                 subscriptions.createCursor(specifications.getFirst()).join();
-        runInBatches(
+        runConcurrently(
                 specifications.stream()
                         .skip(1)
                         .filter(specification -> !specification.group().ephemeral())
                         .toList(),
                 subscriptions::createCursor);
-        // Otherwise the unfiltered consumers of every partition would start at the same gateway.
-        int firstPlacementIndex = (plan.partition().number() - 1)
-                * (int) specifications.stream()
-                        .filter(StreamSpecification::canSupplyHistory)
-                        .count();
-        runInBatches(
-                specifications,
-                specification -> startConsumer(
-                                specification,
-                                firstPlacementIndex,
-                                subscriptions.getStartOffset(specification, historyOffset))
+        runConcurrently(
+                specifications.stream()
+                        .filter(stream -> !stream.group().connectsLate())
+                        .toList(),
+                stream -> addConsumer(stream, subscriptions.getStartOffset(stream, historyOffset))
+                        .start()
                         .getReadiness());
     }
 
-    public List<EventConsumer> listGroup(String groupName) {
-        return consumers.stream()
-                .filter(checked -> checked.specification.groupName().equals(groupName))
-                .map(checked -> checked.consumer)
+    /**
+     * Waits for the longest lag of the groups that {@code fault} targets, and takes each one's start offset on the way. The checker
+     * follows their filters from then on.
+     *
+     * @return the task that connects them all at once, the longest lags first
+     */
+    public Runnable prepareLateGroups(Fault fault) {
+        ToLongFunction<StreamSpecification> lagMicros = stream ->
+                RunClock.toMicros(Objects.requireNonNull(stream.group().lagSeconds()));
+        List<StreamSpecification> streams = specifications.stream()
+                .filter(stream -> stream.isTargetOf(fault))
+                .sorted(Comparator.comparingLong(lagMicros).reversed())
                 .toList();
+        long connectionMicros =
+                clock.getMicros() + streams.stream().mapToLong(lagMicros).max().orElse(0);
+        Map<String, Long> offsetsBySubscription = new HashMap<>();
+        List<CheckedConsumer> prepared = new ArrayList<>();
+        for (StreamSpecification stream : streams) {
+            clock.sleepUntil(connectionMicros - lagMicros.applyAsLong(stream));
+            prepared.add(addConsumer(
+                    stream, offsetsBySubscription.computeIfAbsent(stream.name(), _ -> checker.getHeadOffset())));
+        }
+        clock.sleepUntil(connectionMicros);
+        return () -> prepared.forEach(CheckedConsumer::start);
+    }
+
+    public List<EventConsumer> listConsumers(Fault fault) {
+        return streamTargets(fault).map(CheckedConsumer::getConsumer).toList();
+    }
+
+    /** Returns, for each group that {@code fault} targets, when the last of its streams first opened. */
+    public Map<String, Long> findReadyMicrosByGroup(Fault fault) {
+        return streamTargets(fault)
+                .collect(Collectors.toMap(
+                        checked -> checked.specification.groupName(),
+                        CheckedConsumer::getFirstConnectionMicros,
+                        Math::max,
+                        LinkedHashMap::new));
+    }
+
+    /** Stops the groups that {@code fault} targets, which need no later event. */
+    public void stopGroups(Fault fault) {
+        runConcurrently(
+                streamTargets(fault).toList(),
+                checked -> checked.stopConsuming().thenRun(checked.recorder::recordDeparture));
+    }
+
+    private Stream<CheckedConsumer> streamTargets(Fault fault) {
+        return consumers.stream().filter(checked -> checked.specification.isTargetOf(fault));
     }
 
     /** Summarizes the times of the latest connections that were made after {@code startMicros}. */
@@ -130,7 +200,7 @@ public final class ConsumerFleet implements AutoCloseable {
     /** Returns a number that rises whenever any consumer advances. */
     public long sumProcessedOffsets() {
         return consumers.stream()
-                .mapToLong(checked -> checked.consumer.getProcessedOffset())
+                .mapToLong(checked -> checked.getConsumer().getProcessedOffset())
                 .sum();
     }
 
@@ -160,9 +230,9 @@ public final class ConsumerFleet implements AutoCloseable {
     /** Describes each consumer that stopped with an error. */
     public List<String> listFailures() {
         return consumers.stream()
-                .filter(checked -> checked.consumer.getCompletion().isCompletedExceptionally())
+                .filter(checked -> checked.getConsumer().getCompletion().isCompletedExceptionally())
                 .map(checked -> "Consumer " + checked.specification.name() + " stopped: "
-                        + checked.consumer.getCompletion().exceptionNow())
+                        + checked.getConsumer().getCompletion().exceptionNow())
                 .toList();
     }
 
@@ -172,13 +242,13 @@ public final class ConsumerFleet implements AutoCloseable {
     }
 
     public void stopAllButHistoryConsumer() {
-        runInBatches(consumers.subList(1, consumers.size()), CheckedConsumer::stopConsuming);
+        runConcurrently(consumers.subList(1, consumers.size()), CheckedConsumer::stopConsuming);
     }
 
     /** Stops the consumers, and gives the checker their stored cursors. */
     public void stopConsumers() {
-        runInBatches(consumers, CheckedConsumer::stopConsuming);
-        runInBatches(
+        runConcurrently(consumers, CheckedConsumer::stopConsuming);
+        runConcurrently(
                 consumers.stream()
                         .filter(checked -> !checked.specification.group().ephemeral())
                         .toList(),
@@ -200,14 +270,20 @@ public final class ConsumerFleet implements AutoCloseable {
 
     private void deleteSubscriptions() {
         if (!cluster.isLocal()) {
-            runInBatches(subscriptions.listOwnedSubscriptions(), subscriptions::deleteWhenUnused);
+            runConcurrently(subscriptions.listOwnedSubscriptions(), subscriptions::deleteWhenUnused);
         }
     }
 
-    private EventConsumer startConsumer(StreamSpecification specification, int firstPlacementIndex, long afterOffset) {
+    private CheckedConsumer addConsumer(StreamSpecification specification, long afterOffset) {
         int index = consumers.size();
-        int placementIndex = firstPlacementIndex + index;
-        ConsumerThread thread = threads.get(index == 0 ? 0 : 1 + index % (threads.size() - 1));
+        // Otherwise the unfiltered consumers of every partition would start at the same gateway.
+        int placementIndex = index
+                + (plan.partition().number() - 1)
+                        * (int) specifications.stream()
+                                .takeWhile(StreamSpecification::canSupplyHistory)
+                                .count();
+        ConsumerThread thread = threads.get(
+                index == 0 ? 0 : 1 + index % liveThreadCount + (specification.live() ? 0 : liveThreadCount));
         ConsumerGroup group = specification.group();
         Filter filter = specification.filter();
         List<URI> gatewayUrls = cluster.getGatewayUrls(group.gateway());
@@ -224,7 +300,7 @@ public final class ConsumerFleet implements AutoCloseable {
                                 / gatewayUrls.size()
                                 % group.transports().size()));
         DeliveryStatistics.Group statistics =
-                thread.scheduler().callAndWait(() -> thread.statistics().addConsumer(specification.groupName()));
+                thread.statistics().addConsumer(specification.groupName(), specification.live());
         if (group.partitions() > 1) {
             builder.partition(specification.partitionIndex());
         }
@@ -233,20 +309,38 @@ public final class ConsumerFleet implements AutoCloseable {
             long actionTag = clock.getTagCodec().findTag(event.getBuffer());
             // One timestamp for all statistics, which excludes the time that they take to parse the event.
             long receivedMicros = clock.getMicros();
-            thread.statistics().recordDelivery(statistics, specification.live(), actionTag, receivedMicros, clock);
+            if (group.handler() == null) {
+                thread.statistics().recordDelivery(statistics, actionTag, receivedMicros, clock);
+            } else {
+                thread.scheduler()
+                        .execute(
+                                () -> thread.statistics().recordDelivery(statistics, actionTag, receivedMicros, clock));
+            }
             if (index == 0) {
                 observer.recordEvent(event, actionTag, receivedMicros);
             }
         }));
-        return consumers.getLast().consumer;
+        return consumers.getLast();
     }
 
-    private <T> void runInBatches(List<T> items, Function<T, CompletableFuture<?>> operation) {
-        items.stream()
-                .gather(Gatherers.windowFixed(CONCURRENT_REQUEST_COUNT))
-                .forEach(batch -> CompletableFuture.allOf(
-                                batch.stream().map(operation).toArray(CompletableFuture<?>[]::new))
-                        .orTimeout(plan.workload().retries().timeoutMs(), TimeUnit.MILLISECONDS)
-                        .join());
+    /** Keeps {@link #CONCURRENT_REQUEST_COUNT} operations in progress, so that a slow one delays no other. */
+    private <T> void runConcurrently(List<T> items, Function<T, CompletableFuture<?>> operation) {
+        var permits = new Semaphore(CONCURRENT_REQUEST_COUNT);
+        var failure = new CompletableFuture<Void>();
+        for (T item : items) {
+            permits.acquireUninterruptibly();
+            failure.getNow(null);
+            var _ = operation
+                    .apply(item)
+                    .orTimeout(plan.workload().retries().timeoutMs(), TimeUnit.MILLISECONDS)
+                    .whenComplete((_, cause) -> {
+                        if (cause != null) {
+                            failure.completeExceptionally(cause);
+                        }
+                        permits.release();
+                    });
+        }
+        permits.acquireUninterruptibly(CONCURRENT_REQUEST_COUNT);
+        failure.getNow(null);
     }
 }

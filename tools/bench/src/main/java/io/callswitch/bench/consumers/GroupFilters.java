@@ -38,7 +38,11 @@ final class GroupFilters {
                                 .map(EventType::getName)
                                 .toList(),
                         Filter.ALL::withTypes);
-            case EACH_AGENT -> agentIds.map(Filter.ALL::withAgentIds).toList();
+            case EACH_AGENT ->
+                agentIds.flatMap(agentId ->
+                                Collections.nCopies(group.consumersPerValue(), Filter.ALL.withAgentIds(agentId))
+                                        .stream())
+                        .toList();
         };
     }
 

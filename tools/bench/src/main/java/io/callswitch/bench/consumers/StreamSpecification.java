@@ -3,6 +3,7 @@ package io.callswitch.bench.consumers;
 import io.callswitch.bench.traffic.Partition;
 import io.callswitch.bench.traffic.TrafficPlan;
 import io.callswitch.bench.workload.ConsumerGroup;
+import io.callswitch.bench.workload.Fault;
 import io.callswitch.checker.Checker;
 import io.callswitch.checker.ConsumerRecorder;
 import io.callswitch.checker.EventFilter;
@@ -29,7 +30,8 @@ record StreamSpecification(
         String groupName,
         ConsumerGroup group,
         Filter filter,
-        boolean live) {
+        boolean live,
+        boolean canSupplyHistory) {
 
     /** Processes take a group's consumers in turn. They take partitions in consecutive ranges, so that few subscriptions are shared. */
     static List<StreamSpecification> listStreams(TrafficPlan plan, String runId, @Nullable Instant startTime) {
@@ -50,21 +52,22 @@ record StreamSpecification(
                             entry.getKey(),
                             group,
                             filters.get(index),
-                            plan.workload().isLiveGroup(entry.getKey())));
+                            plan.workload().isLiveGroup(entry.getKey()),
+                            plan.workload().canSupplyHistory(entry.getKey())));
                 }
             }
         }
         return streams;
     }
 
-    boolean canSupplyHistory() {
-        return live && group.receivesAllEvents();
+    boolean isTargetOf(Fault fault) {
+        return fault.targetsGroup(groupName, group);
     }
 
     ConsumerRecorder createRecorder(Checker checker, long afterOffset) {
         var eventFilter = new EventFilter(
                 filter.types(), filter.agentIds(), filter.queues(), filter.callIds(), filter.interactionIds());
-        return group.partitions() == 1
+        return group.partitions() == 1 && group.handler() == null
                 ? checker.addConsumer(name, eventFilter, afterOffset)
                 : checker.addPartition(
                         new SubscriptionPartition(

@@ -9,6 +9,7 @@ import io.callswitch.launcher.LaunchException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 
@@ -50,15 +51,22 @@ public record BenchResult(
         List<PromiseResult> promises,
         List<String> violationExamples,
         List<String> errors,
+        List<String> doubts,
         List<Second> timeline,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable PartitionResult partition) {
+    public BenchResult {
+        // A result of release 0.3.0 lacks this field.
+        doubts = Objects.requireNonNullElse(doubts, List.of());
+    }
+
     /** Which of several generators a result is from, and the encoded histograms from which {@link ResultMerger} works. */
     public record PartitionResult(int number, int count, Map<String, String> histograms) {}
 
-    /** One consumer group. It is {@code live} unless a fault pauses it. */
+    /** One consumer group. It is {@code live} unless the workload delays it. {@code consumerCount} counts each partition. */
     public record GroupResult(
             String name,
             int consumerCount,
+            double subscriptionCount,
             boolean live,
             double deliveriesPerSecond,
             Latency latencyMs,

@@ -1,6 +1,8 @@
 package io.callswitch.bench.report;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** One injected fault. {@code docs/operators/workloads.md} defines each field, and says when it is absent. */
@@ -25,7 +27,18 @@ public record FaultResult(
         long handoffCount,
         double gatewayGrowthMib,
         @Nullable Double offlineMs,
-        @Nullable Surge surge) {
+        @Nullable Surge surge,
+        double catchUpMs,
+        @Nullable Double liveP99Ms,
+        List<CatchUp> groups) {
+    public FaultResult {
+        // A result of release 0.3.0 lacks this field.
+        groups = Objects.requireNonNullElse(groups, List.of());
+    }
+
+    /** How long a group that the fault paused or connected was behind, and how many actions it received a second meanwhile. */
+    public record CatchUp(String name, double durationMs, double actionsPerSecond) {}
+
     /** The event rates of a surge: the mean that was offered, and the highest and lowest that were delivered. */
     public record Surge(double offeredEventsPerSecond, double capacityEventsPerSecond, double lowestEventsPerSecond) {}
 }

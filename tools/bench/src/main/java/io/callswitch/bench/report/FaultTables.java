@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Formats the faults of a run for {@link TextReport}. */
 final class FaultTables {
-    private static final String ROW = "%8s%10s%10s%8s%8s%11s%11s%10s%18s  %s%n";
+    private static final String ROW = "%8s%10s%10s%10s%8s%8s%11s%11s%10s%18s  %s%n";
 
     private FaultTables() {}
 
@@ -19,6 +19,7 @@ final class FaultTables {
                     "calls",
                     "duration",
                     "recovery",
+                    "catch-up",
                     "stall",
                     "others",
                     "p99 (3 s+)",
@@ -33,6 +34,7 @@ final class FaultTables {
                     formatNumber((double) fault.callCount()),
                     formatNumber(fault.durationMs()),
                     formatNumber(fault.recoveryMs()),
+                    formatNumber(fault.catchUpMs()),
                     formatNumber(fault.stallMs()),
                     formatNumber(fault.otherCallsStallMs()),
                     formatNumber(fault.sustainedP99Ms()),
@@ -40,6 +42,13 @@ final class FaultTables {
                     fault.handoffCount(),
                     fault.reconnectCount() + " in " + formatNumber(fault.reconnectMs()),
                     fault.type() + " " + fault.target());
+            fault.groups()
+                    .forEach(group -> text.format(
+                            "    %s was behind for %,.0f ms, at %,.0f actions/s; the live groups' p99 was %s%n",
+                            group.name(),
+                            group.durationMs(),
+                            group.actionsPerSecond(),
+                            formatNumber(fault.liveP99Ms())));
             FaultResult.Surge surge = fault.surge();
             if (surge != null) {
                 text.format(

@@ -43,10 +43,11 @@ final class LatencyHistograms {
     }
 
     BenchResult.GroupResult createGroupResult(
-            String name, int consumerCount, boolean live, double deliveriesPerSecond) {
+            String name, int consumerCount, double subscriptionCount, boolean live, double deliveriesPerSecond) {
         return new BenchResult.GroupResult(
                 name,
                 consumerCount,
+                subscriptionCount,
                 live,
                 deliveriesPerSecond,
                 getLatency(GROUP_PREFIX + name),

@@ -2,7 +2,7 @@ package io.callswitch.bench.report;
 
 import io.callswitch.bench.workload.Fault;
 import io.callswitch.bench.workload.Limit;
-import java.util.DoubleSummaryStatistics;
+import java.util.OptionalDouble;
 import java.util.stream.DoubleStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -10,17 +10,42 @@ import org.jspecify.annotations.Nullable;
 /** The verdict on one limit. {@code value} is null if the run had nothing to measure, as without its faults. */
 public record LimitResult(Limit limit, @Nullable Double value, boolean missed) {
     static LimitResult judgeLimit(Limit limit, BenchResult result) {
-        DoubleSummaryStatistics values = streamValues(limit.figure(), result).summaryStatistics();
-        double worstValue = limit.max() == null ? values.getMin() : values.getMax();
-        return values.getCount() == 0
-                ? new LimitResult(limit, null, false)
-                : new LimitResult(limit, worstValue, !limit.allowsValue(worstValue));
+        OptionalDouble value = findWorstValue(limit, limit.group(), result);
+        OptionalDouble divisor =
+                limit.relativeTo() == null ? OptionalDouble.of(1) : findWorstValue(limit, limit.relativeTo(), result);
+        if (value.isEmpty() || divisor.orElse(0) == 0) {
+            return new LimitResult(limit, null, false);
+        }
+        double quotient = value.getAsDouble() / divisor.getAsDouble();
+        return new LimitResult(limit, quotient, !limit.allowsValue(quotient));
     }
 
-    private static DoubleStream streamValues(Limit.Figure figure, BenchResult result) {
-        Stream<FaultResult> faults = result.faults().stream();
-        return switch (figure) {
-            case P99_MS -> DoubleStream.of(result.latencyMs().p99());
+    private static OptionalDouble findWorstValue(Limit limit, @Nullable String groupName, BenchResult result) {
+        DoubleStream values = streamValues(limit, groupName, result);
+        return limit.max() == null ? values.min() : values.max();
+    }
+
+    private static DoubleStream streamValues(Limit limit, @Nullable String groupName, BenchResult result) {
+        Stream<FaultResult> faults = result.faults().stream()
+                .filter(fault ->
+                        limit.fault() == null || limit.fault().getName().equals(fault.type()));
+        Stream<BenchResult.GroupResult> groups =
+                result.consumerGroups().stream().filter(group -> group.name().equals(groupName));
+        return switch (limit.figure()) {
+            case P99_MS ->
+                groupName == null
+                        ? DoubleStream.of(result.latencyMs().p99())
+                        : groups.mapToDouble(group -> group.latencyMs().p99());
+            case DELIVERY_FRACTION ->
+                groups.mapToDouble(group -> group.deliveriesPerSecond()
+                        / group.subscriptionCount()
+                        / Math.max(1, result.eventsPerSecond()));
+            case CATCH_UP_MS ->
+                groupName == null
+                        ? faults.mapToDouble(FaultResult::catchUpMs)
+                        : streamCatchUps(faults, groupName).mapToDouble(FaultResult.CatchUp::durationMs);
+            case CATCH_UP_RATE -> streamCatchUps(faults, groupName).mapToDouble(FaultResult.CatchUp::actionsPerSecond);
+            case LIVE_P99_MS -> streamPresent(faults.map(FaultResult::liveP99Ms));
             case TRANSFER_P99_MS -> DoubleStream.of(result.transferLatencyMs().p99());
             case STALL_MS -> DoubleStream.of(result.getStallMs());
             case ELECTION_COUNT -> DoubleStream.of((double) result.electionCount());
@@ -40,6 +65,11 @@ public record LimitResult(Limit limit, @Nullable Double value, boolean missed) {
                 faults.flatMap(fault -> Stream.ofNullable(fault.surge()))
                         .mapToDouble(surge -> surge.lowestEventsPerSecond() / surge.capacityEventsPerSecond());
         };
+    }
+
+    private static Stream<FaultResult.CatchUp> streamCatchUps(Stream<FaultResult> faults, @Nullable String groupName) {
+        return faults.flatMap(fault -> fault.groups().stream())
+                .filter(catchUp -> catchUp.name().equals(groupName));
     }
 
     private static DoubleStream streamPresent(Stream<@Nullable Double> values) {

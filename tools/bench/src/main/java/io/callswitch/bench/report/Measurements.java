@@ -10,12 +10,14 @@ import io.callswitch.bench.report.BenchResult.PromiseResult;
 import io.callswitch.bench.report.BenchResult.Second;
 import io.callswitch.bench.traffic.ActionStatistics;
 import io.callswitch.bench.traffic.TrafficPlan;
+import io.callswitch.bench.workload.Workload;
 import io.callswitch.checker.Verdict;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Function;
 import org.HdrHistogram.Histogram;
@@ -30,6 +32,9 @@ public record Measurements(
         List<FaultResult> faults,
         List<Second> timeline) {
 
+    private static final double MAX_SCHEDULING_P99_MS = 20;
+    private static final double MAX_STEAL_FRACTION = 0.2;
+
     /** The counters over the measured interval. */
     public record Interval(
             double seconds,
@@ -37,7 +42,8 @@ public record Measurements(
             FeedCounts endCounts,
             Map<String, NodeUsage> usageByNodeId,
             Map<String, NodeUsage> usageByRole,
-            double generatorCpuSeconds) {}
+            double generatorCpuSeconds,
+            double stealFraction) {}
 
     public BenchResult createResult(
             String workloadName, TrafficPlan plan, long seed, Verdict verdict, List<String> runErrors) {
@@ -48,7 +54,7 @@ public record Measurements(
         histograms.addHistogram(LatencyHistograms.COLD_START, coldStartLatencies);
         List<GroupResult> groups = plan.workload().consumers().keySet().stream()
                 .filter(name -> deliveries.getGroup(name).getConsumerCount() > 0)
-                .map(name -> summarizeGroup(name, plan.workload().isLiveGroup(name), histograms))
+                .map(name -> summarizeGroup(name, plan.workload(), histograms))
                 .toList();
         List<NodeResult> nodes = interval.usageByNodeId().entrySet().stream()
                 .map(node -> new NodeResult(
@@ -110,6 +116,7 @@ public record Measurements(
                 listPromises(verdict),
                 verdict.examples().stream().map(Object::toString).toList(),
                 errors,
+                listDoubts(histograms.getLatency(LatencyHistograms.SCHEDULING).p99(), interval.stealFraction()),
                 timeline,
                 plan.partition().count() == 1
                         ? null
@@ -117,11 +124,24 @@ public record Measurements(
                                 plan.partition().number(), plan.partition().count(), histograms.encodeAll()));
     }
 
+    /** Returns the reasons why the figures may describe the generator or its host, and not the cluster. */
+    static List<String> listDoubts(double schedulingP99Ms, double stealFraction) {
+        List<String> doubts = new ArrayList<>();
+        if (schedulingP99Ms > MAX_SCHEDULING_P99_MS) {
+            doubts.add(String.format(Locale.ROOT, "The generator was %.0f ms late at p99.", schedulingP99Ms));
+        }
+        if (stealFraction > MAX_STEAL_FRACTION) {
+            doubts.add(String.format(
+                    Locale.ROOT, "The host withheld %.0f%% of the generator's machine.", 100 * stealFraction));
+        }
+        return doubts;
+    }
+
     private long countUnfinishedActions() {
         return Math.max(0, actions.getActionCount() - finalCounts.finishedMeasuredActionCount());
     }
 
-    private GroupResult summarizeGroup(String name, boolean live, LatencyHistograms histograms) {
+    private GroupResult summarizeGroup(String name, Workload workload, LatencyHistograms histograms) {
         DeliveryStatistics.Group group = deliveries.getGroup(name);
         histograms.addHistogram(
                 LatencyHistograms.GROUP_PREFIX + name,
@@ -133,7 +153,13 @@ public record Measurements(
                         group.getTransferLatencies(),
                         actions.getTransferCount(),
                         finalCounts.finishedMeasuredTransferCount()));
-        return histograms.createGroupResult(name, group.getConsumerCount(), live, toRate(group.getDeliveryCount()));
+        return histograms.createGroupResult(
+                name,
+                group.getConsumerCount(),
+                (double) group.getConsumerCount()
+                        / Objects.requireNonNull(workload.consumers().get(name)).partitions(),
+                workload.isLiveGroup(name),
+                toRate(group.getDeliveryCount()));
     }
 
     /** Counts each unfinished action as infinite, with as many deliveries as the average finished one. */

@@ -58,7 +58,8 @@ public final class ResultMerger {
 
     private BenchResult createResult() {
         BenchResult first = results.getFirst();
-        List<GroupResult> groups = mergeByKey(BenchResult::consumerGroups, GroupResult::name, this::mergeGroup);
+        List<GroupResult> groups =
+                mergeByKey(results, BenchResult::consumerGroups, GroupResult::name, this::mergeGroup);
         return new BenchResult(
                 first.workload(),
                 first.scale(),
@@ -93,10 +94,11 @@ public final class ResultMerger {
                 first.nodes(),
                 first.serverProfile(),
                 mergeChecked(results.stream().map(BenchResult::checked).toList()),
-                mergeByKey(BenchResult::promises, PromiseResult::name, ResultMerger::mergePromise),
+                mergeByKey(results, BenchResult::promises, PromiseResult::name, ResultMerger::mergePromise),
                 concatenateMessages(BenchResult::violationExamples),
                 concatenateMessages(BenchResult::errors),
-                mergeByKey(BenchResult::timeline, Second::second, ResultMerger::mergeSecond).stream()
+                concatenateMessages(BenchResult::doubts),
+                mergeByKey(results, BenchResult::timeline, Second::second, ResultMerger::mergeSecond).stream()
                         .sorted(Comparator.comparingInt(Second::second))
                         .toList(),
                 null);
@@ -106,6 +108,7 @@ public final class ResultMerger {
         return histograms.createGroupResult(
                 parts.getFirst().name(),
                 (int) sumCounts(parts, GroupResult::consumerCount),
+                sumRates(parts, GroupResult::subscriptionCount),
                 parts.getFirst().live(),
                 sumRates(parts, GroupResult::deliveriesPerSecond));
     }
@@ -142,7 +145,17 @@ public final class ResultMerger {
                 first.handoffCount(),
                 first.gatewayGrowthMib(),
                 first.offlineMs(),
-                first.surge());
+                first.surge(),
+                findMaximum(parts, FaultResult::catchUpMs),
+                findPresentMaximum(parts.stream().map(FaultResult::liveP99Ms)),
+                mergeByKey(parts, FaultResult::groups, FaultResult.CatchUp::name, ResultMerger::mergeCatchUp));
+    }
+
+    private static FaultResult.CatchUp mergeCatchUp(List<FaultResult.CatchUp> parts) {
+        return new FaultResult.CatchUp(
+                parts.getFirst().name(),
+                findMaximum(parts, FaultResult.CatchUp::durationMs),
+                sumRates(parts, FaultResult.CatchUp::actionsPerSecond));
     }
 
     private static @Nullable Double findPresentMaximum(Stream<@Nullable Double> values) {
@@ -188,10 +201,10 @@ public final class ResultMerger {
                 otherCallsStalls);
     }
 
-    private <T> List<T> mergeByKey(
-            Function<BenchResult, List<T>> items, Function<T, ?> key, Function<List<T>, T> merge) {
-        Map<Object, List<T>> partsByKey = results.stream()
-                .flatMap(result -> items.apply(result).stream())
+    private static <S, T> List<T> mergeByKey(
+            List<S> sources, Function<S, List<T>> items, Function<T, ?> key, Function<List<T>, T> merge) {
+        Map<Object, List<T>> partsByKey = sources.stream()
+                .flatMap(source -> items.apply(source).stream())
                 .collect(Collectors.groupingBy(key, LinkedHashMap::new, Collectors.toList()));
         return partsByKey.values().stream().map(merge).toList();
     }

@@ -60,7 +60,7 @@ public final class TextReport {
         result.consumerGroups()
                 .forEach(group -> formatLatency(
                         text,
-                        "  " + group.name() + " (" + group.consumerCount() + (group.live() ? ")" : ", paused)"),
+                        "  " + group.name() + " (" + group.consumerCount() + (group.live() ? ")" : ", not live)"),
                         group.latencyMs()));
         formatLatency(text, "Attended transfer to consumer", result.transferLatencyMs());
         formatLatency(text, "Command to confirmation", result.commandLatencyMs());
@@ -87,9 +87,9 @@ public final class TextReport {
         for (LimitResult verdict : result.getLimitResults()) {
             Limit limit = verdict.limit();
             text.format(
-                    "  %-7s%-22s%12s  %s%n",
+                    "  %-7s%-44s%12s  %s%n",
                     verdict.value() == null ? "-" : verdict.missed() ? "MISSED" : "HELD",
-                    limit.figure().getName(),
+                    limit.formatLabel(),
                     FaultTables.formatOptional("%,.2f", verdict.value()),
                     limit.max() == null ? "at least " + limit.min() : "at most " + limit.max());
         }
@@ -110,6 +110,7 @@ public final class TextReport {
                 .forEach(promise ->
                         text.format("  %s  %s%n", promise.violations() == 0 ? "PASS" : "FAIL", promise.description()));
         result.violationExamples().forEach(example -> text.format("Violation: %s%n", example));
+        result.doubts().forEach(doubt -> text.format("Doubtful: %s%n", doubt));
         result.errors().forEach(error -> text.format("Error: %s%n", error));
         text.format(
                 "%n%s: %,d violations, %,d errors, %,d unfinished actions%n",

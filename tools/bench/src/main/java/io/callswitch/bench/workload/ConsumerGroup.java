@@ -5,8 +5,10 @@ import static io.callswitch.server.config.InvalidKeyException.checkRange;
 
 import io.callswitch.client.consumer.StreamTransport;
 import io.callswitch.client.model.Subscription;
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,6 +20,8 @@ import org.jspecify.annotations.Nullable;
  * @param ephemeral whether the consumers have no subscription, and so acknowledge nothing
  * @param gateway the node id to which all of them connect first; by default they are spread evenly
  * @param partitions the partitions of each consumer's subscription, each with its own stream
+ * @param lagSeconds unless null, the group waits for the fault {@code connect_consumers}, and then starts this far behind
+ * @param handler the work for each event, or null if there is none
  */
 public record ConsumerGroup(
         int count,
@@ -29,7 +33,9 @@ public record ConsumerGroup(
         boolean ephemeral,
         @Nullable String gateway,
         Integer partitions,
-        Subscription.Order order) {
+        Subscription.Order order,
+        @Nullable Double lagSeconds,
+        @Nullable Handler handler) {
     public static final int MAX_PARTITION_COUNT = 64;
 
     public ConsumerGroup {
@@ -41,6 +47,8 @@ public record ConsumerGroup(
         order = Objects.requireNonNullElse(order, Subscription.Order.CAUSAL);
         checkRange(partitions, 1, MAX_PARTITION_COUNT, "partitions");
         checkKey(partitions == 1 || !ephemeral, "partitions", "needs a subscription, but the group is ephemeral");
+        checkKey(handler == null || !ephemeral, "handler", "needs a subscription, but the group is ephemeral");
+        checkKey(lagSeconds == null || lagSeconds >= 0, "lag_seconds", "must not be negative");
         checkRange(count, 0, 100_000, "count");
         checkRange(consumersPerValue, 1, 100_000, "consumers_per_value");
         checkRange(ackIntervalMs, 1, 86_400_000, "ack_interval_ms");
@@ -53,13 +61,45 @@ public record ConsumerGroup(
         QUEUE,
         AGENT,
         TYPE,
-        /** One consumer for each agent, whatever the count. */
+        /** {@code consumersPerValue} consumers for each agent, whatever the count. */
         EACH_AGENT
     }
 
-    /** Returns whether one stream of the group has every event. */
+    /**
+     * A handler that blocks for a uniformly random time.
+     *
+     * @param slowOneIn one call in this many takes {@code slowMs} instead, or none if it is 0
+     * @param parallelism how many handler calls of each stream may run at once
+     */
+    public record Handler(double minMs, double maxMs, int slowOneIn, double slowMs, Integer parallelism) {
+        public Handler {
+            parallelism = Objects.requireNonNullElse(parallelism, 1);
+            checkKey(0 <= minMs && minMs <= maxMs, "min_ms", "must be from 0 to max_ms");
+            checkRange(slowOneIn, 0, 1_000_000_000, "slow_one_in");
+            checkKey(slowOneIn == 0 ? slowMs == 0 : slowMs > 0, "slow_ms", "must be positive, and needs slow_one_in");
+            checkRange(parallelism, 1, 100_000, "parallelism");
+        }
+
+        public Duration drawDuration(RandomGenerator random) {
+            double millis = slowOneIn > 0 && random.nextInt(slowOneIn) == 0
+                    ? slowMs
+                    : minMs + random.nextDouble() * (maxMs - minMs);
+            return Duration.ofNanos((long) (millis * 1e6));
+        }
+    }
+
+    public boolean connectsLate() {
+        return lagSeconds != null;
+    }
+
+    /** Returns whether the group is behind by design, at least at times. */
+    public boolean isDelayed() {
+        return connectsLate() || handler != null;
+    }
+
+    /** Returns whether one stream of the group has every event, with no delay of its own. */
     public boolean receivesAllEvents() {
-        return filter == FilterKind.NONE && count > 0 && partitions == 1;
+        return filter == FilterKind.NONE && count > 0 && partitions == 1 && !isDelayed();
     }
 
     ConsumerGroup withSubscriptions(int subscriptionCount, int partitionCount) {
@@ -73,6 +113,8 @@ public record ConsumerGroup(
                 /* ephemeral= */ false,
                 gateway,
                 partitionCount,
-                order);
+                order,
+                lagSeconds,
+                handler);
     }
 }

@@ -3,6 +3,7 @@ package io.callswitch.bench.workload;
 import static io.callswitch.server.config.InvalidKeyException.checkKey;
 import static io.callswitch.server.config.InvalidKeyException.checkPresent;
 
+import com.fasterxml.jackson.annotation.JsonValue;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
@@ -41,6 +42,12 @@ public record Fault(
     /** Every switch node at once. */
     public static final String SWITCH_NODES = "switch_nodes";
 
+    /** Every gateway at once. */
+    public static final String GATEWAY_NODES = "gateway_nodes";
+
+    /** Every consumer group that has {@code lag_seconds}, at once. */
+    public static final String LATE_GROUPS = "late_groups";
+
     private static final int MAX_DELAY_MS = 60_000;
 
     public Fault {
@@ -54,6 +61,9 @@ public record Fault(
         if (type != Type.SLOW_LINK || delayMs == 0) {
             checkUsage(type, "mbit_per_second", mbitPerSecond != 0, type == Type.SLOW_LINK);
             checkUsage(type, "delay_ms", delayMs != 0, type == Type.SLOW_DISK);
+        }
+        if (type == Type.CONNECT_CONSUMERS || type == Type.STOP_CONSUMERS) {
+            checkUsage(type, "seconds", seconds != 0, /* expected= */ false);
         }
         checkKey(afterSeconds >= 0, "after_seconds", "must not be negative");
         checkKey(seconds >= 0, "seconds", "must not be negative");
@@ -69,7 +79,7 @@ public record Fault(
                 "sides",
                 "must be at least two lists of nodes, without " + EACH_NODE);
         checkKey(
-                !(target.equals(ALL_NODES) || target.equals(SWITCH_NODES))
+                !(target.equals(ALL_NODES) || target.equals(SWITCH_NODES) || target.equals(GATEWAY_NODES))
                         || type == Type.KILL
                         || type == Type.PAUSE
                         || type.isSustained(),
@@ -85,10 +95,15 @@ public record Fault(
     /** Returns the node ids and selectors that this fault names. */
     public List<String> listNodeSelectors() {
         return switch (type) {
-            case PAUSE_CONSUMERS, SURGE -> List.of();
+            case PAUSE_CONSUMERS, CONNECT_CONSUMERS, STOP_CONSUMERS, SURGE -> List.of();
             case CUT -> sides.stream().flatMap(List::stream).toList();
             default -> List.of(target);
         };
+    }
+
+    /** Returns whether this fault acts on the consumer group {@code name}. */
+    public boolean targetsGroup(String name, ConsumerGroup group) {
+        return type.targetsConsumers() && (target.equals(name) || (target.equals(LATE_GROUPS) && group.connectsLate()));
     }
 
     public Duration toDelay() {
@@ -118,14 +133,21 @@ public record Fault(
         SLOW_DISK,
         LIMIT_CPU,
         SURGE,
-        PAUSE_CONSUMERS;
+        PAUSE_CONSUMERS,
+        CONNECT_CONSUMERS,
+        STOP_CONSUMERS;
 
+        @JsonValue
         public String getName() {
             return name().toLowerCase(Locale.ROOT);
         }
 
         public boolean needsLocalCluster() {
-            return this != DRAIN && this != SURGE && this != PAUSE_CONSUMERS;
+            return this != DRAIN && this != SURGE && !targetsConsumers();
+        }
+
+        public boolean targetsConsumers() {
+            return this == PAUSE_CONSUMERS || this == CONNECT_CONSUMERS || this == STOP_CONSUMERS;
         }
 
         /** Returns whether every node keeps running, so that the cluster must adapt while the fault lasts. */

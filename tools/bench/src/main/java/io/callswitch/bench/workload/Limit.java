@@ -6,15 +6,35 @@ import static io.callswitch.server.config.InvalidKeyException.checkPresent;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonValue;
 import java.util.Locale;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** A bound on one figure of a run's result. */
+/**
+ * A bound on one figure of a run's result.
+ *
+ * @param fault unless null, only the faults of this type are judged
+ * @param group unless null, only this consumer group is judged
+ * @param relativeTo unless null, the figure is divided by that of this consumer group
+ */
 @JsonInclude(JsonInclude.Include.NON_NULL)
 public record Limit(
-        Figure figure, @Nullable Double min, @Nullable Double max) {
+        Figure figure,
+        @Nullable Double min,
+        @Nullable Double max,
+        Fault.@Nullable Type fault,
+        @Nullable String group,
+        @Nullable String relativeTo) {
     public Limit {
         checkPresent(figure, "figure");
         checkKey((min == null) != (max == null), "max", "a limit needs either min or max");
+        checkKey(
+                group != null || !(figure == Figure.CATCH_UP_RATE || figure == Figure.DELIVERY_FRACTION),
+                "group",
+                "is required for the figure " + figure.getName());
+        checkKey(group == null || figure.appliesToGroup(), "group", "does not apply to the figure " + figure.getName());
+        checkKey(relativeTo == null || group != null, "relative_to", "needs a group");
     }
 
     /** {@code docs/operators/workloads.md} defines each figure. */
@@ -34,12 +54,37 @@ public record Limit(
         CONSUMER_RECOVERY_MS,
         GATEWAY_GROWTH_MIB,
 
-        CAPACITY_FRACTION;
+        CAPACITY_FRACTION,
+        CATCH_UP_MS,
+        CATCH_UP_RATE,
+        LIVE_P99_MS,
+        DELIVERY_FRACTION;
+
+        boolean appliesToGroup() {
+            return this == P99_MS || this == CATCH_UP_MS || this == CATCH_UP_RATE || this == DELIVERY_FRACTION;
+        }
 
         @JsonValue
         public String getName() {
             return name().toLowerCase(Locale.ROOT);
         }
+    }
+
+    /** Returns the figure, with the fault type and the groups that select it. */
+    public String formatLabel() {
+        return figure.getName()
+                + (fault == null ? "" : " at " + fault.getName())
+                + (group == null ? "" : " of " + group)
+                + (relativeTo == null ? "" : " / " + relativeTo);
+    }
+
+    void checkGroups(Set<String> groupNames) {
+        Stream.of(group, relativeTo)
+                .filter(Objects::nonNull)
+                .forEach(name -> checkKey(
+                        groupNames.contains(name),
+                        "limits",
+                        "names the consumer group " + name + ", but the groups are " + groupNames));
     }
 
     public boolean allowsValue(double value) {

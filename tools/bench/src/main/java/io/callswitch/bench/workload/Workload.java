@@ -9,6 +9,7 @@ import io.callswitch.client.CommandTransport;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 
 /** A workload file at scale 1. {@code docs/operators/workloads.md} describes each key. */
 @JsonIgnoreProperties(Workloads.PARENT_KEY)
@@ -30,7 +31,8 @@ public record Workload(
         List<Fault> faults,
         boolean repeatFaults,
         int serverCores,
-        List<Limit> limits) {
+        List<Limit> limits,
+        Map<String, String> nodeSettings) {
     private static final String HISTORY_GROUP = "history";
 
     public Workload {
@@ -56,16 +58,14 @@ public record Workload(
                     fault.type() != Fault.Type.SURGE || flows.containsKey(fault.target()),
                     "faults",
                     "names the flow " + fault.target() + ", but the flows are " + flows.keySet());
-            checkKey(
-                    fault.type() != Fault.Type.PAUSE_CONSUMERS || consumers.containsKey(fault.target()),
-                    "faults",
-                    "names the consumer group " + fault.target() + ", but the groups are " + consumers.keySet());
         }
+        ConsumerFaults.checkFaults(faults, repeatFaults, consumers);
+        limits.forEach(limit -> limit.checkGroups(consumers.keySet()));
         checkKey(
                 consumers.entrySet().stream()
-                        .anyMatch(group -> group.getValue().receivesAllEvents() && !isPaused(group.getKey(), faults)),
+                        .anyMatch(group -> group.getValue().receivesAllEvents() && !isTargeted(group.getKey(), faults)),
                 "consumers",
-                "needs an unfiltered consumer that is never paused and has one partition, from which the checker reads every event");
+                "needs an unfiltered consumer that has one partition and no fault, handler or lag, from which the checker reads every event");
     }
 
     /** The skew of the traffic: exponents of Zipf distributions, and sigmas of lognormal ones. */
@@ -136,18 +136,27 @@ public record Workload(
                 faults,
                 repeatFaults,
                 serverCores,
-                limits);
+                limits,
+                nodeSettings);
     }
 
-    /** Returns whether no fault pauses the group, so that its latency counts toward the headline. */
+    /** Returns whether the workload itself never delays the group, so that its latency counts toward the headline. */
     public boolean isLiveGroup(String groupName) {
-        return !isPaused(groupName, faults);
+        return !Objects.requireNonNull(consumers.get(groupName)).isDelayed()
+                && faults.stream()
+                        .noneMatch(fault -> fault.type() == Fault.Type.PAUSE_CONSUMERS
+                                && fault.target().equals(groupName));
     }
 
-    private static boolean isPaused(String groupName, List<Fault> faults) {
+    /** Returns whether each consumer of the group gets every event at once, throughout the run. */
+    public boolean canSupplyHistory(String groupName) {
+        return Objects.requireNonNull(consumers.get(groupName)).receivesAllEvents() && !isTargeted(groupName, faults);
+    }
+
+    private static boolean isTargeted(String groupName, List<Fault> faults) {
         return faults.stream()
-                .anyMatch(fault -> fault.type() == Fault.Type.PAUSE_CONSUMERS
-                        && fault.target().equals(groupName));
+                .anyMatch(fault ->
+                        fault.type().targetsConsumers() && fault.target().equals(groupName));
     }
 
     private static void checkShape(double value, String key) {

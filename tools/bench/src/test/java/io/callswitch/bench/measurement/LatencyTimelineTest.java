@@ -28,4 +28,17 @@ class LatencyTimelineTest {
         assertThat(total.getRecoveryMillis(3_000_000, 20_000_000)).isEqualTo(4_500);
         assertThat(total.getRecoveryMillis(8_000_000, 20_000_000)).isZero();
     }
+
+    @Test
+    void endsCatchUpAtTheFirstGapAfterTheLastLateAction() {
+        var timeline = new LatencyTimeline();
+        timeline.recordAction(9_000_000, 14_000_000);
+        timeline.recordAction(14_000_000, 14_500_000);
+        timeline.recordAction(14_700_000, 14_800_000);
+        timeline.recordAction(17_000_000, 17_300_000);
+
+        assertThat(timeline.getCatchUpMillis(10_000_000, 20_000_000)).isEqualTo(4_500);
+        assertThat(timeline.countBehindActions(10_000_000, 14_500_000)).isEqualTo(2);
+        assertThat(timeline.getCatchUpMillis(15_000_000, 20_000_000)).isZero();
+    }
 }

@@ -22,4 +22,23 @@ class LimitResultTest {
                 .extracting(LimitResult::value, LimitResult::missed)
                 .containsExactly(tuple(11700.0, true), tuple(150.0, false), tuple(0.75, true), tuple(null, false));
     }
+
+    @Test
+    void selectsFaultsByTypeAndFiguresByGroup() {
+        BenchResult result = Json.MAPPER.readValue("""
+                {"limits": [{"figure": "catch_up_ms", "fault": "cut", "max": 5000},
+                    {"figure": "catch_up_ms", "group": "a", "max": 1000},
+                    {"figure": "catch_up_rate", "group": "a", "relative_to": "b", "min": 0.7},
+                    {"figure": "delivery_fraction", "group": "a", "min": 0.99}],
+                 "events_per_second": 100,
+                 "consumer_groups": [{"name": "a", "subscription_count": 2, "deliveries_per_second": 150}],
+                 "faults": [{"type": "cut", "catch_up_ms": 4000}, {"type": "connect_consumers", "catch_up_ms": 9000, "groups": [
+                    {"name": "a", "duration_ms": 900, "actions_per_second": 20},
+                    {"name": "b", "duration_ms": 9000, "actions_per_second": 80}]}]}
+                """, BenchResult.class);
+
+        assertThat(result.getLimitResults())
+                .extracting(LimitResult::value, LimitResult::missed)
+                .containsExactly(tuple(4000.0, false), tuple(900.0, false), tuple(0.25, true), tuple(0.75, true));
+    }
 }

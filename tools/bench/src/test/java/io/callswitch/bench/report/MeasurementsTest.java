@@ -18,4 +18,12 @@ class MeasurementsTest {
                         .p99())
                 .isGreaterThanOrEqualTo(3_600_000);
     }
+
+    @Test
+    void doubtsALateGeneratorAndAStolenMachine() {
+        assertThat(Measurements.listDoubts(20, 0.2)).isEmpty();
+        assertThat(Measurements.listDoubts(21, 0.31))
+                .containsExactly(
+                        "The generator was 21 ms late at p99.", "The host withheld 31% of the generator's machine.");
+    }
 }

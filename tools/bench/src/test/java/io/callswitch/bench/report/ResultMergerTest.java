@@ -49,6 +49,9 @@ class ResultMergerTest {
                 6,
                 7,
                 null,
-                null);
+                null,
+                stallMs,
+                otherCallsStallMs,
+                List.of());
     }
 }

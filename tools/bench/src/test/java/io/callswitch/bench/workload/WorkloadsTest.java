@@ -67,6 +67,13 @@ class WorkloadsTest {
             {extends: steady, faults: [{type: cut, sides: [[switch-1]]}]} | sides: must be at least two
             {extends: steady, faults: [{type: surge, target: typo, factor: 3}]} | names the flow typo
             {extends: steady, limits: [{figure: p99_ms}]} | needs either min or max
+            {extends: steady, limits: [{figure: p99_ms, group: crm, max: 1}]} | names the consumer group crm
+            {extends: steady, limits: [{figure: catch_up_rate, min: 1}]} | group: is required
+            {extends: steady, consumers: {a: {handler: {min_ms: 5, max_ms: 1}}}} | min_ms: must be from 0 to max_ms
+            {extends: steady, faults: [{type: connect_consumers, target: by_type}]} | group with lag_seconds
+            {extends: steady, faults: [{type: stop_consumers, target: unfiltered}]} | needs an unfiltered consumer
+            {extends: backlog, faults: [{type: stop_consumers, target: next_shift}]} | precedes its connect_consumers
+            {extends: backlog, repeat_faults: true} | cannot be repeated
             {extends: custom.yaml} | extends itself
             {agents: 5} | phases: is required
             """)
