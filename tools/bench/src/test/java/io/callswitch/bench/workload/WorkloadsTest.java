@@ -71,7 +71,7 @@ class WorkloadsTest {
             {extends: steady, limits: [{figure: catch_up_rate, min: 1}]} | group: is required
             {extends: steady, consumers: {a: {handler: {min_ms: 5, max_ms: 1}}}} | min_ms: must be from 0 to max_ms
             {extends: steady, faults: [{type: connect_consumers, target: by_type}]} | group with lag_seconds
-            {extends: steady, faults: [{type: stop_consumers, target: unfiltered}]} | needs an unfiltered consumer
+            {extends: steady, consumers: {unfiltered: {lag_seconds: 1}}} | needs an unfiltered consumer
             {extends: backlog, faults: [{type: stop_consumers, target: next_shift}]} | precedes its connect_consumers
             {extends: backlog, repeat_faults: true} | cannot be repeated
             {extends: custom.yaml} | extends itself
