@@ -30,7 +30,7 @@ final class CheckedConsumer implements ConsumerListener {
     private final Consumer<Event> measurement;
     private @Nullable EventConsumer consumer;
     private volatile long firstConnectionMicros = Long.MAX_VALUE;
-    private volatile long lastConnectionMicros;
+    private volatile long lastReconnectMicros;
 
     /** {@code measurement} runs at the start of each handler call: on the I/O thread, unless the group has a {@code handler}. */
     CheckedConsumer(
@@ -72,14 +72,17 @@ final class CheckedConsumer implements ConsumerListener {
         return Math.min(firstConnectionMicros, clock.getMicros());
     }
 
-    long getLastConnectionMicros() {
-        return lastConnectionMicros;
+    long getLastReconnectMicros() {
+        return lastReconnectMicros;
     }
 
     @Override
     public void onConnected(URI gatewayUrl, long consumerEpoch, long afterOffset) {
-        firstConnectionMicros = getFirstConnectionMicros();
-        lastConnectionMicros = clock.getMicros();
+        if (firstConnectionMicros == Long.MAX_VALUE) {
+            firstConnectionMicros = clock.getMicros();
+        } else {
+            lastReconnectMicros = clock.getMicros();
+        }
         if (parallelRecorder == null) {
             recorder.recordConnection(consumerEpoch, afterOffset);
         } else {

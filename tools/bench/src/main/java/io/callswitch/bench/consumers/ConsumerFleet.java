@@ -192,7 +192,7 @@ public final class ConsumerFleet implements AutoCloseable {
     /** Summarizes the times of the latest connections that were made after {@code startMicros}. */
     public LongSummaryStatistics summarizeReconnects(long startMicros) {
         return consumers.stream()
-                .mapToLong(CheckedConsumer::getLastConnectionMicros)
+                .mapToLong(CheckedConsumer::getLastReconnectMicros)
                 .filter(micros -> micros > startMicros)
                 .summaryStatistics();
     }

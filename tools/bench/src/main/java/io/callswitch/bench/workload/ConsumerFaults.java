@@ -5,6 +5,7 @@ import static io.callswitch.server.config.InvalidKeyException.checkKey;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 
 /** Validates the faults that act on consumer groups, in their order. */
@@ -13,11 +14,12 @@ final class ConsumerFaults {
 
     static void checkFaults(List<Fault> faults, boolean repeatFaults, Map<String, ConsumerGroup> groups) {
         Set<String> connectedNames = new HashSet<>(groups.keySet());
-        connectedNames.removeIf(name -> groups.get(name).connectsLate());
+        connectedNames.removeIf(name -> Objects.requireNonNull(groups.get(name)).connectsLate());
         Set<String> stoppedNames = new HashSet<>();
         for (Fault fault : faults) {
-            List<String> names = groups.keySet().stream()
-                    .filter(name -> fault.targetsGroup(name, groups.get(name)))
+            List<String> names = groups.entrySet().stream()
+                    .filter(group -> fault.targetsGroup(group.getKey(), group.getValue()))
+                    .map(Map.Entry::getKey)
                     .toList();
             checkKey(
                     !fault.type().targetsConsumers() || !names.isEmpty(),
