@@ -165,7 +165,7 @@ export class CallswitchClient {
     return this.sendRequest("GET", formatResourcePath("subscriptions", name), undefined, options);
   }
 
-  /** Moves the cursor and stops the running consumer. It is not retried after an unknown outcome. */
+  /** Moves the cursor, or that of `position.partition`, and stops its consumer. It is not retried after an unknown outcome. */
   async seekSubscription(name: string, position: api.Seek, options?: RequestOptions): Promise<api.Subscription> {
     return this.sendRequest("POST", `${formatResourcePath("subscriptions", name)}/seek`, position, options);
   }

@@ -1,7 +1,7 @@
 import type { ErrorCode, Outcome, Problem } from "./generated/schemas.js";
 
 /** `invalid_response` means that something other than a callswitch node answered, such as a proxy. */
-type Code = ErrorCode | "aborted" | "invalid_response";
+type Code = ErrorCode | "aborted" | "handler_timeout" | "invalid_response";
 
 const TRANSIENT_STATUSES = [0, 408, 429, 503];
 const CONNECT_FAILURE_CODES = /ECONNREFUSED|ENOTFOUND|EAI_AGAIN|CERT|UNABLE_TO_VERIFY/;

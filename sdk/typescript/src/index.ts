@@ -5,6 +5,7 @@ export type {
   BatchOptions,
   ConsumerOptions,
   EventHandler,
+  FailureOptions,
   PartitionContext,
   SubscriptionOptions,
 } from "./consumer/options.js";

@@ -7,33 +7,8 @@ import { waitUntil } from "@callswitch/testing";
 import { type CallEvent, type CallswitchClient, consumeWithTickets, type SubscriptionOptions } from "../src/index.js";
 import { Latch } from "./support/latch.js";
 import { formatMessages, sendJson, sendProblem, startMockNode, startStream } from "./support/mock-node.js";
-import { listOffsets } from "./support/offsets.js";
-
-const MODES = ["serial", "parallel", "batch"] as const;
-
-/** Formats the events of one call, whose offsets are their sequences plus `shift`. */
-function formatEvents(afterSequence: number, lastSequence: number, shift = 0): string {
-  return formatMessages(
-    ...listOffsets(afterSequence, lastSequence).map((sequence) => ({
-      offset: sequence + shift,
-      call_id: "c",
-      interaction_id: "i",
-      sequence,
-    })),
-  );
-}
-
-function startConsumer(
-  client: CallswitchClient,
-  mode: (typeof MODES)[number],
-  handler: (event: CallEvent) => unknown,
-  overrides: SubscriptionOptions = {},
-) {
-  const options = { standby: true, idleTimeoutMs: 60_000, onRetry: () => undefined, ...overrides };
-  return mode === "batch"
-    ? client.consumeSubscriptionBatches("billing", ([event]) => handler(event!), { ...options, maxBatchSize: 1 })
-    : client.consumeSubscription("billing", handler, { ...options, concurrency: mode === "serial" ? 1 : 4 });
-}
+import { MODES, startConsumer } from "./support/modes.js";
+import { formatEvents, listOffsets } from "./support/offsets.js";
 
 for (const mode of MODES) {
   test(`a ${mode} consumer lets the event loop run during a backlog of synchronous handlers`, async (context) => {

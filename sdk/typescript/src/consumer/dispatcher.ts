@@ -20,6 +20,10 @@ export interface Dispatcher {
   readonly firstPendingOffset: number | undefined;
   /** The offset of the last handled event, if the dispatcher supports manual acknowledgment. */
   readonly lastHandledOffset?: number;
+  /** The number of handled events after `firstPendingOffset`, if there can be any. */
+  readonly handledAheadCount?: number;
+  /** Returns the offset through which a stop should still handle events, because too many later ones are handled to acknowledge them by call. */
+  findDrainOffset?(): number;
   /** Adds events in offset order, and resolves when the dispatcher can take more. */
   addEvents(events: CallEvent[]): Promise<void>;
   /** Stops waiting for a fuller batch, for the events up to `offset`. */

@@ -4,6 +4,7 @@ import type { Subscription } from "../generated/schemas.js";
 import type { AcknowledgmentSender } from "./acknowledger.js";
 import { BatchDispatcher } from "./batch-dispatcher.js";
 import type { DispatcherFactory } from "./dispatcher.js";
+import { FailurePolicy, hasFailurePolicy } from "./failure-policy.js";
 import {
   type BatchHandler,
   type BatchOptions,
@@ -25,21 +26,28 @@ export interface ConsumerSource extends StreamSource {
 export function createEventDispatchers(handler: EventHandler, options: ConsumerOptions): DispatcherFactory {
   if ("manualAck" in options) throw new TypeError("manualAck requires consumeSubscriptionBatches");
   const { concurrency = 1 } = options;
-  return (_context, lease, { onFailure }) =>
-    concurrency === 1
-      ? new SerialDispatcher(handler, lease, onFailure)
-      : new ParallelDispatcher(handler, lease, onFailure, concurrency);
+  return (context, lease, { onFailure }) => {
+    const policy = new FailurePolicy(options, context, lease);
+    const handleEvent: EventHandler = hasFailurePolicy(options)
+      ? (event) => policy.runHandler([event], (signal) => handler(event, signal))
+      : handler;
+    return concurrency === 1
+      ? new SerialDispatcher(handleEvent, lease, onFailure)
+      : new ParallelDispatcher(handleEvent, lease, onFailure, concurrency);
+  };
 }
 
 export function createBatchDispatchers(handler: BatchHandler, options: BatchOptions): DispatcherFactory {
-  return (context, lease, listener) =>
-    new BatchDispatcher(
-      (events) => handler(events, context),
+  return (context, lease, listener) => {
+    const policy = new FailurePolicy(options, context, lease);
+    return new BatchDispatcher(
+      (events) => policy.runHandler(events, (signal) => handler(events, context, signal)),
       lease,
       listener,
       options.maxBatchSize,
       options.maxBatchDelayMs,
     );
+  };
 }
 
 /**

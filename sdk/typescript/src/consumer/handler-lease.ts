@@ -5,10 +5,12 @@ const LEASE_MS = 4500;
 
 /** The time during which a consumer may start handlers, because it knows that it holds its partition. */
 export class HandlerLease {
+  /** The events up to this offset may start after the stop too, while the lease lasts. */
+  drainOffset = 0;
   #deadlineMs = Infinity;
   readonly #renewalWaiters: (() => void)[] = [];
 
-  constructor(private readonly stopSignal: AbortSignal) {
+  constructor(readonly stopSignal: AbortSignal) {
     stopSignal.addEventListener("abort", () => this.#notifyWaiters());
   }
 
@@ -16,14 +18,18 @@ export class HandlerLease {
     return this.stopSignal.aborted;
   }
 
-  /** Returns whether a handler may start now. Otherwise, unless `isStopped`, call `waitForRetry` and try again. */
-  tryStartHandler(): boolean {
-    return !this.isStopped && performance.now() < this.#deadlineMs && tryUseTimeSlice();
+  isStoppedAt(offset: number): boolean {
+    return this.isStopped && (offset > this.drainOffset || performance.now() >= this.#deadlineMs);
+  }
+
+  /** Returns whether a handler may start now. Otherwise, unless `isStoppedAt(offset)`, call `waitForRetry` and try again. */
+  tryStartHandler(offset = Infinity): boolean {
+    return !this.isStoppedAt(offset) && performance.now() < this.#deadlineMs && tryUseTimeSlice();
   }
 
   waitForRetry(): Promise<void> {
-    if (this.isStopped) return Promise.resolve();
     if (performance.now() < this.#deadlineMs) return waitForTimeSlice();
+    if (this.isStopped) return Promise.resolve();
     return new Promise((resolve) => this.#renewalWaiters.push(resolve));
   }
 

@@ -2,6 +2,9 @@ import { type CallswitchError, requireIntegers } from "../errors.js";
 import type { CallEvent } from "../generated/schemas.js";
 import type { Connection } from "./resuming-stream.js";
 
+/** 12 hours. A timer of more than 2 ** 31 ms fires at once, and `retryDelayMs` grows 32 times. */
+const MAX_DELAY_MS = 43_200_000;
+
 /** One period in which a consumer holds a partition. A stream with no partitions has the partition 0. */
 export interface PartitionContext {
   readonly partition: number;
@@ -11,13 +14,28 @@ export interface PartitionContext {
   acknowledge(offset: number): void;
 }
 
-/** Processes one event, and may return a promise. An exception or a rejection stops the consumer before that event. */
-export type EventHandler = (event: CallEvent) => unknown;
+/**
+ * Processes one event, and may return a promise. By default, an exception or a rejection stops the consumer before that event.
+ * With `handlerTimeoutMs`, `signal` aborts at the timeout.
+ */
+export type EventHandler = (event: CallEvent, signal?: AbortSignal) => unknown;
 
-/** Processes consecutive events of one partition. An exception or a rejection stops the consumer before the first. */
-export type BatchHandler = (events: CallEvent[], context: PartitionContext) => unknown;
+/** Processes consecutive events of one partition. By default, an exception or a rejection stops the consumer before the first. */
+export type BatchHandler = (events: CallEvent[], context: PartitionContext, signal?: AbortSignal) => unknown;
 
-export interface ConsumerOptions {
+/** What follows a handler call that fails. */
+export interface FailureOptions {
+  /** Fails a handler call that takes longer with `handler_timeout`, and no longer waits for it. The default is no timeout. */
+  handlerTimeoutMs?: number;
+  /** How often a failing handler is called in all. The default is 1. */
+  maxAttempts?: number;
+  /** The wait before the second attempt, which doubles up to 32 times that. The default is 1,000. */
+  retryDelayMs?: number;
+  /** Takes an event or a batch whose last attempt has failed, which then counts as handled. Without it, or if it fails, the consumer stops. */
+  onDeadLetter?: (events: CallEvent[], error: unknown, context: PartitionContext) => unknown;
+}
+
+export interface ConsumerOptions extends FailureOptions {
   /** Start after this offset. The default is a subscription's cursor, or else the newest offset. */
   afterOffset?: number;
   /** The number of handlers that may run at once, on causally unrelated events. The default, 1, keeps offset order. */
@@ -62,6 +80,11 @@ export function validateOptions(options: SubscriptionOptions & BatchOptions): vo
   const { afterOffset, partition, maxBatchDelayMs, concurrency, ackIntervalMs, idleTimeoutMs, maxBatchSize } = options;
   requireIntegers(0, { afterOffset, partition, maxBatchDelayMs });
   requireIntegers(1, { concurrency, ackIntervalMs, idleTimeoutMs, maxBatchSize });
+  const { handlerTimeoutMs, maxAttempts, retryDelayMs } = options;
+  requireIntegers(1, { handlerTimeoutMs, maxAttempts, retryDelayMs });
+  for (const [name, delayMs = 0] of Object.entries({ handlerTimeoutMs, retryDelayMs })) {
+    if (delayMs > MAX_DELAY_MS) throw new RangeError(`${name} must be at most ${MAX_DELAY_MS}, not ${delayMs}`);
+  }
   if (afterOffset !== undefined && (options.standby || options.loadOffset)) {
     throw new TypeError("afterOffset excludes standby and loadOffset. Return the offset from loadOffset");
   }

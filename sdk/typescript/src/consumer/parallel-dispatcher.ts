@@ -1,17 +1,23 @@
 import type { CallEvent } from "../generated/schemas.js";
 import type { Dispatcher } from "./dispatcher.js";
+import { HandledCalls } from "./handled-calls.js";
 import type { HandlerLease } from "./handler-lease.js";
 import type { EventHandler } from "./options.js";
 
-/** Reading pauses when this many events, handled or not, follow the first unhandled one. */
-const MAX_WINDOW_SIZE = 8192;
+/** Reading pauses at this many unhandled events. */
+const MAX_PENDING_COUNT = 8192;
+/** Bounds `#handledCalls` to about 30 MB. */
+const MAX_HANDLED_CALL_COUNT = 200_000;
+/** Half of the events above its cursor that a partition can have acknowledged by call. */
+const MAX_UNDRAINED_EVENT_COUNT = 32_768;
 
 interface Task {
   event: CallEvent;
+  /** The number of events that were added before this one. */
+  index: number;
   orderingKeys: Set<string>;
   dependents: Task[];
   predecessorCount: number;
-  handled: boolean;
 }
 
 /** Interactions and legs, unlike call ids, still order a call before its successors if a filter omits the join or split. */
@@ -24,11 +30,20 @@ function getOrderingKeys(event: CallEvent): Set<string> {
   return keys;
 }
 
-/** Handles unrelated calls concurrently. An event waits for every earlier event with which it shares an ordering key. */
+/**
+ * Handles unrelated calls concurrently. An event waits for every earlier event with which it shares an ordering key. Only unhandled
+ * events stay in memory, so a slow handler call delays nothing but the events that wait for it. The cursor stays before it.
+ */
 export class ParallelDispatcher implements Dispatcher {
-  readonly #window: Task[] = [];
-  readonly #readyTasks: Task[] = [];
+  /** The unhandled events, in offset order. */
+  readonly #pendingTasks = new Set<Task>();
+  readonly #newTasks: Task[] = [];
+  /** The ready tasks that have waited for another. They go first, or each event of a busy call would wait for all of `#newTasks`. */
+  readonly #unblockedTasks: Task[] = [];
   readonly #lastTaskByKey = new Map<string, Task>();
+  readonly #handledCalls = new HandledCalls();
+  #addedCount = 0;
+  #highestHandledOffset = 0;
   #runningCount = 0;
   #notifyProgress: (() => void) | undefined;
 
@@ -40,17 +55,37 @@ export class ParallelDispatcher implements Dispatcher {
   ) {}
 
   get firstPendingOffset(): number | undefined {
-    return this.#window[0]?.event.offset;
+    return this.#firstPendingTask?.event.offset;
+  }
+
+  get handledAheadCount(): number {
+    return this.#addedCount - (this.#firstPendingTask?.index ?? this.#addedCount) - this.#pendingTasks.size;
+  }
+
+  get #firstPendingTask(): Task | undefined {
+    return this.#pendingTasks.values().next().value;
   }
 
   addEvents(events: CallEvent[]): Promise<void> {
     events.forEach((event) => this.#addTask(event));
     this.#startReadyTasks();
-    return this.#waitUntil(() => this.#window.length < MAX_WINDOW_SIZE || this.#runningCount === 0);
+    return this.#waitUntil(() => !this.#isFull || this.#runningCount === 0);
+  }
+
+  get #isFull(): boolean {
+    return this.#pendingTasks.size >= MAX_PENDING_COUNT || this.#handledCalls.callCount >= MAX_HANDLED_CALL_COUNT;
+  }
+
+  findDrainOffset(): number {
+    const endIndex = this.#addedCount - MAX_UNDRAINED_EVENT_COUNT;
+    const tasks = [...this.#pendingTasks].filter(
+      ({ event, index }) => index < endIndex && event.offset < this.#highestHandledOffset,
+    );
+    return tasks.at(-1)?.event.offset ?? 0;
   }
 
   getHandledSequences(): Map<string, number> {
-    return new Map(this.#window.filter((task) => task.handled).map(({ event }) => [event.call_id, event.sequence]));
+    return this.#handledCalls.getSequencesAfter(this.firstPendingOffset ?? Infinity);
   }
 
   waitForHandlers(): Promise<void> {
@@ -60,10 +95,10 @@ export class ParallelDispatcher implements Dispatcher {
   #addTask(event: CallEvent): void {
     const task: Task = {
       event,
+      index: this.#addedCount++,
       orderingKeys: getOrderingKeys(event),
       dependents: [],
       predecessorCount: 0,
-      handled: false,
     };
     for (const key of task.orderingKeys) {
       const predecessor = this.#lastTaskByKey.get(key);
@@ -73,21 +108,24 @@ export class ParallelDispatcher implements Dispatcher {
         task.predecessorCount++;
       }
     }
-    this.#window.push(task);
-    if (task.predecessorCount === 0) this.#readyTasks.push(task);
+    this.#pendingTasks.add(task);
+    if (task.predecessorCount === 0) this.#newTasks.push(task);
   }
 
   #startReadyTasks(): void {
-    while (this.#runningCount < this.concurrency && this.#readyTasks.length > 0 && !this.lease.isStopped) {
-      void this.#runTask(this.#readyTasks.shift()!);
+    while (this.#runningCount < this.concurrency) {
+      const task = this.#unblockedTasks.shift() ?? this.#newTasks.shift();
+      if (!task) return;
+      if (!this.lease.isStoppedAt(task.event.offset)) void this.#runTask(task);
     }
   }
 
   async #runTask(task: Task): Promise<void> {
+    const { offset } = task.event;
     this.#runningCount++;
     try {
-      while (!this.lease.isStopped && !this.lease.tryStartHandler()) await this.lease.waitForRetry();
-      if (!this.lease.isStopped) {
+      while (!this.lease.isStoppedAt(offset) && !this.lease.tryStartHandler(offset)) await this.lease.waitForRetry();
+      if (!this.lease.isStoppedAt(offset)) {
         await this.handler(task.event);
         this.#finishTask(task);
       }
@@ -100,14 +138,18 @@ export class ParallelDispatcher implements Dispatcher {
   }
 
   #finishTask(task: Task): void {
-    task.handled = true;
+    const hadFullCalls = this.#handledCalls.callCount >= MAX_HANDLED_CALL_COUNT && task === this.#firstPendingTask;
+    this.#pendingTasks.delete(task);
+    this.#highestHandledOffset = Math.max(this.#highestHandledOffset, task.event.offset);
+    this.#handledCalls.addEvent(task.event);
+    if (hadFullCalls || this.#handledCalls.needsPurge)
+      this.#handledCalls.removeBefore(this.firstPendingOffset ?? Infinity);
     for (const key of task.orderingKeys) {
       if (this.#lastTaskByKey.get(key) === task) this.#lastTaskByKey.delete(key);
     }
     for (const dependent of task.dependents) {
-      if (--dependent.predecessorCount === 0) this.#readyTasks.push(dependent);
+      if (--dependent.predecessorCount === 0) this.#unblockedTasks.push(dependent);
     }
-    while (this.#window[0]?.handled) this.#window.shift();
   }
 
   async #waitUntil(condition: () => boolean): Promise<void> {

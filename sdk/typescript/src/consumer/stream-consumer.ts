@@ -2,6 +2,7 @@ import { CallswitchError, requireIntegers } from "../errors.js";
 import { waitForDelay } from "../transport/timers.js";
 import { Acknowledger, type AcknowledgmentSender } from "./acknowledger.js";
 import type { Dispatcher, DispatcherFactory } from "./dispatcher.js";
+import { RetryCancellation } from "./failure-policy.js";
 import { HandlerLease } from "./handler-lease.js";
 import type { BatchOptions, PartitionContext } from "./options.js";
 import {
@@ -20,6 +21,8 @@ const PROGRESS_POLL_MS = 5;
 const MANUAL_ACK_TIMEOUT_MS = 2000;
 /** How long a stop waits for the epoch of a connection that is opening. */
 const STOP_RECONNECT_TIMEOUT_MS = 10_000;
+/** Only a stop acknowledges more events than this by call, because a gateway pauses the stream at four times as many. */
+const MAX_ACKED_AHEAD_COUNT = 8192;
 
 /** Consumes one stream, or one partition until it is released. */
 export class StreamConsumer implements PartitionContext {
@@ -102,6 +105,8 @@ export class StreamConsumer implements PartitionContext {
   };
 
   stop(): void {
+    const drains = this.#sendAcknowledgment && !this.#failure;
+    this.#lease.drainOffset = (drains && this.#dispatcher.findDrainOffset?.()) || 0;
     this.#stopController.abort();
     this.#ackDelayController.abort();
     // A partition stays connected until its last acknowledgment, so that its next consumer repeats nothing.
@@ -192,7 +197,7 @@ export class StreamConsumer implements PartitionContext {
   };
 
   readonly #stopWithFailure = (error: unknown): void => {
-    this.#failure ??= { error };
+    if (!(error instanceof RetryCancellation)) this.#failure ??= { error };
     this.stop();
   };
 
@@ -320,7 +325,9 @@ export class StreamConsumer implements PartitionContext {
 
   async #saveProgress(acknowledger: Acknowledger, signal?: AbortSignal): Promise<void> {
     if (this.#consumerEpoch === 0) return;
-    const handledSequences = this.#dispatcher.getHandledSequences();
+    const acknowledgesCalls =
+      this.#lease.isStopped || (this.#dispatcher.handledAheadCount ?? 0) <= MAX_ACKED_AHEAD_COUNT;
+    const handledSequences = acknowledgesCalls ? this.#dispatcher.getHandledSequences() : new Map<string, number>();
     const progress = { consumerEpoch: this.#consumerEpoch, processedOffset: this.#finishedOffset, handledSequences };
     await acknowledger.saveProgress(progress, signal);
   }

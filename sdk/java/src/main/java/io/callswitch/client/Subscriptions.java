@@ -59,14 +59,17 @@ public final class Subscriptions {
 
     /** Moves the cursor to {@code offset}, which supersedes the connected consumer. */
     public CompletableFuture<Subscription> seekSubscription(String name, long offset) {
-        return client.sendGatewayRequest("POST", formatPath(name) + "/seek", Map.of("offset", offset))
-                .thenApply(Subscription::new);
+        return sendSeek(name, Map.of("offset", offset));
     }
 
     /** Moves the cursor to just before the first event after {@code time}, which supersedes the connected consumer. */
     public CompletableFuture<Subscription> seekSubscription(String name, Instant time) {
-        return client.sendGatewayRequest("POST", formatPath(name) + "/seek", Map.of("time", time.toString()))
-                .thenApply(Subscription::new);
+        return sendSeek(name, Map.of("time", time.toString()));
+    }
+
+    /** Moves the cursor of {@code partition} alone to {@code offset}, which supersedes its consumer. */
+    public CompletableFuture<Subscription> seekPartition(String name, int partition, long offset) {
+        return sendSeek(name, Map.of("offset", offset, "partition", partition));
     }
 
     public CompletableFuture<JsonNode> deleteSubscription(String name) {
@@ -78,6 +81,11 @@ public final class Subscriptions {
                                         && exception.getCode().equals("subscription_not_found")
                                 ? CompletableFuture.completedFuture(existing)
                                 : CompletableFuture.failedFuture(failure)));
+    }
+
+    private CompletableFuture<Subscription> sendSeek(String name, Map<String, Object> body) {
+        return client.sendGatewayRequest("POST", formatPath(name) + "/seek", body)
+                .thenApply(Subscription::new);
     }
 
     private CompletableFuture<List<Subscription>> readPages(

@@ -2,7 +2,6 @@ package io.callswitch.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.awaitility.Awaitility.await;
 
 import io.callswitch.client.ScriptedNode.Exchange;
 import io.callswitch.client.consumer.ConsumerBuilder;
@@ -16,7 +15,6 @@ import io.callswitch.client.model.Filter;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.Callable;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
 import org.junit.jupiter.api.Test;
@@ -301,9 +299,5 @@ class EventConsumerTest extends ScriptedCluster {
             }
         }
         return offset;
-    }
-
-    private static void waitUntil(Callable<Boolean> condition) {
-        await().atMost(Duration.ofSeconds(30)).until(condition);
     }
 }

@@ -300,8 +300,4 @@ class PartitionOwnershipTest extends ScriptedCluster {
     private static void refuseAck(Exchange ack) {
         ack.respondWithProblem(409, EventConsumer.SUPERSEDED, "rejected");
     }
-
-    private static void waitUntil(Callable<Boolean> condition) {
-        await().atMost(Duration.ofSeconds(30)).until(condition);
-    }
 }

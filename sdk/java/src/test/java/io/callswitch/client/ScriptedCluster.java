@@ -2,10 +2,12 @@ package io.callswitch.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.awaitility.Awaitility.await;
 
 import io.callswitch.client.model.CallswitchException;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Timeout;
@@ -34,6 +36,10 @@ abstract class ScriptedCluster {
         Throwable thrown = catchThrowable(future::join);
         assertThat(thrown).hasCauseInstanceOf(CallswitchException.class);
         return (CallswitchException) thrown.getCause();
+    }
+
+    static void waitUntil(Callable<Boolean> condition) {
+        await().atMost(Duration.ofSeconds(30)).until(condition);
     }
 
     static String formatEvent(long offset) {

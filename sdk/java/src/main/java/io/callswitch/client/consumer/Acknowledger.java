@@ -106,10 +106,9 @@ final class Acknowledger {
                 owner.getFinishedOffset() > ackedOffset ? postFinishedOffset() : CompletableFuture.allOf();
         var sequences = List.copyOf(owner.getHandledSequences().entrySet());
         for (int start = 0; start < sequences.size(); start += MAX_CALLS_PER_REQUEST) {
-            Map<String, Long> calls = sequences.stream()
-                    .skip(start)
-                    .limit(MAX_CALLS_PER_REQUEST)
-                    .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
+            Map<String, Long> calls =
+                    sequences.subList(start, Math.min(sequences.size(), start + MAX_CALLS_PER_REQUEST)).stream()
+                            .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
             saved = saved.thenCompose(ignored -> postAck(createAck("calls", calls), ackedOffset));
         }
         // This consumer's own next connection replaces the epoch before its ready message arrives.

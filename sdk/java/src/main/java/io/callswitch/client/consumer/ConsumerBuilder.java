@@ -24,6 +24,10 @@ public final class ConsumerBuilder {
     private Executor executor;
     private boolean handlesInPlace;
     private int parallelism = 1;
+    private @Nullable Duration handlerTimeout;
+    private int maxAttempts = 1;
+    private Duration retryDelay = Duration.ofSeconds(1);
+    private @Nullable DeadLetterHandler deadLetterHandler;
     private int partition = Assignment.NO_PARTITION;
     private boolean standby;
     private @Nullable OffsetLoader offsetLoader;
@@ -84,9 +88,7 @@ public final class ConsumerBuilder {
 
     /** Sets how often handled events are acknowledged. The default is 1 second. */
     public ConsumerBuilder ackInterval(Duration ackInterval) {
-        if (ackInterval.toMillis() < 1) {
-            throw new IllegalArgumentException("ackInterval must be at least 1 ms, but is " + ackInterval);
-        }
+        requireMillisecond("ackInterval", ackInterval);
         this.ackInterval = ackInterval;
         return this;
     }
@@ -123,6 +125,36 @@ public final class ConsumerBuilder {
             throw new IllegalArgumentException("parallelism must be at least 1, but is " + parallelism);
         }
         this.parallelism = parallelism;
+        return this;
+    }
+
+    /**
+     * Fails a handler call that takes longer than {@code timeout} with {@link EventConsumer#HANDLER_TIMEOUT}. The consumer interrupts that call, and
+     * does not wait for its end. There is no timeout by default, and none for a handler on the I/O thread.
+     */
+    public ConsumerBuilder handlerTimeout(Duration timeout) {
+        requireMillisecond("timeout", timeout);
+        handlerTimeout = timeout;
+        return this;
+    }
+
+    /**
+     * Calls a failing handler up to {@code maxAttempts} times in all. The wait starts at {@code delay}, and doubles up to 32 times that. The
+     * default is one attempt.
+     */
+    public ConsumerBuilder retry(int maxAttempts, Duration delay) {
+        if (maxAttempts < 1) {
+            throw new IllegalArgumentException("maxAttempts must be at least 1, but is " + maxAttempts);
+        }
+        requireMillisecond("delay", delay);
+        this.maxAttempts = maxAttempts;
+        retryDelay = delay;
+        return this;
+    }
+
+    /** Passes an event or a batch whose last attempt has failed to {@code handler}, and then continues. By default the consumer stops. */
+    public ConsumerBuilder deadLetterHandler(DeadLetterHandler handler) {
+        deadLetterHandler = handler;
         return this;
     }
 
@@ -194,17 +226,7 @@ public final class ConsumerBuilder {
         if (manualAck) {
             throw new IllegalStateException("manualAck requires startBatches, whose handler has the PartitionContext");
         }
-        Executor handlerExecutor = executor;
-        int handlerCount = parallelism;
-        return startConsumer((loop, context, results) -> handlerCount > 1
-                ? new ParallelDispatcher(loop, handlerExecutor, handlerCount, handler, results)
-                : new SerialDispatcher(
-                        loop,
-                        handlerExecutor,
-                        1,
-                        Duration.ZERO,
-                        (events, start, end) -> handler.handleEvent(events[start]),
-                        results));
+        return startConsumer((events, start, end, context) -> handler.handleEvent(events[start]), 1, Duration.ZERO);
     }
 
     /** The same as {@link #start}, with one batch of each partition at a time. */
@@ -213,16 +235,17 @@ public final class ConsumerBuilder {
             throw new IllegalStateException(
                     "A batch handler has no parallelism within a partition, but parallelism is " + parallelism);
         }
-        Executor handlerExecutor = executor;
-        int maxSize = maxBatchSize;
-        Duration maxDelay = maxBatchDelay;
-        return startConsumer((loop, context, results) -> new SerialDispatcher(
-                loop,
-                handlerExecutor,
-                maxSize,
-                maxDelay,
-                (events, start, end) -> handler.handleBatch(List.of(Arrays.copyOfRange(events, start, end)), context),
-                results));
+        return startConsumer(
+                (events, start, end, context) ->
+                        handler.handleBatch(List.of(Arrays.copyOfRange(events, start, end)), context),
+                maxBatchSize,
+                maxBatchDelay);
+    }
+
+    private static void requireMillisecond(String name, Duration duration) {
+        if (duration.toMillis() < 1) {
+            throw new IllegalArgumentException(name + " must be at least 1 ms, but is " + duration);
+        }
     }
 
     private void requireSubscription(String option) {
@@ -231,7 +254,7 @@ public final class ConsumerBuilder {
         }
     }
 
-    private EventConsumer startConsumer(Dispatcher.Factory dispatcherFactory) {
+    private EventConsumer startConsumer(HandlerRunner.RangeHandler handler, int batchSize, Duration batchDelay) {
         if ((afterOffset != EventConsumer.UNKNOWN_OFFSET || afterTime != null) && (standby || offsetLoader != null)) {
             throw new IllegalStateException(
                     "afterOffset and afterTime exclude standby and offsetLoader. Return the offset from an offsetLoader.");
@@ -247,7 +270,11 @@ public final class ConsumerBuilder {
                 ackInterval,
                 executor,
                 handlesInPlace,
-                dispatcherFactory,
+                handler,
+                parallelism,
+                batchSize,
+                batchDelay,
+                new FailurePolicy(handlerTimeout, maxAttempts, retryDelay, deadLetterHandler),
                 partition,
                 standby,
                 offsetLoader,

@@ -1,19 +1,13 @@
 package io.callswitch.client.consumer;
 
 import io.callswitch.client.model.Event;
-import io.netty.channel.EventLoop;
 import java.util.Map;
 import java.util.OptionalLong;
 
 /** Passes received events to the handler and tracks which are unhandled. Confined to the consumer's event loop. */
 interface Dispatcher {
-    /** The stream is not read while this much is pending. */
+    /** The size of the unhandled events at which a dispatcher is full. */
     long MAX_PENDING_BYTES = 2 << 20;
-
-    /** Creates the dispatcher of each stream of a consumer. */
-    interface Factory {
-        Dispatcher createDispatcher(EventLoop loop, PartitionContext context, Listener listener);
-    }
 
     /** Receives a dispatcher's results on the event loop. */
     interface Listener {
@@ -41,14 +35,16 @@ interface Dispatcher {
         return Map.of();
     }
 
-    /** Starts no further handler. */
-    void stop();
+    /** Returns the offset through which a stop should still handle events, because too many later ones are handled to acknowledge them by call. */
+    default long findDrainOffset() {
+        return 0;
+    }
 
     /** Returns the lowest offset whose handler has not succeeded. */
     OptionalLong findFirstPendingOffset();
 
-    /** Returns the size of the events from the first pending one on. */
-    long getPendingBytes();
+    /** Returns whether the stream should not be read. */
+    boolean isFull();
 
     boolean isHandlerRunning();
 }

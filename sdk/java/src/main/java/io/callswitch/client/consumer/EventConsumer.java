@@ -22,6 +22,9 @@ public final class EventConsumer implements AutoCloseable {
     /** The {@link CallswitchException#getCode code} with which a consumer stops when a newer one takes over. */
     public static final String SUPERSEDED = "consumer_superseded";
 
+    /** The code of the failure of a handler call that has exceeded {@link ConsumerBuilder#handlerTimeout}. */
+    public static final String HANDLER_TIMEOUT = "handler_timeout";
+
     /** The processed offset of a consumer that has no {@code afterOffset} and has not connected yet. */
     public static final long UNKNOWN_OFFSET = -1;
 

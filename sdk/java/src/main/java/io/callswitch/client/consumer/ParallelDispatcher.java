@@ -1,7 +1,6 @@
 package io.callswitch.client.consumer;
 
 import io.callswitch.client.model.Event;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -11,42 +10,47 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.PriorityQueue;
 import java.util.Set;
-import java.util.concurrent.Executor;
-import java.util.concurrent.RejectedExecutionException;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Handles unrelated calls in parallel. An event waits for the previous event of its interaction, and a join or split
  * for those of all its sources and targets. Interactions, unlike call ids, still order a call before its successors
  * when a filter omits the split or join between them.
+ *
+ * <p>Only unhandled events stay in memory, so a slow handler call delays nothing but the events that wait for it. The cursor stays before it.
  */
 final class ParallelDispatcher implements Dispatcher {
-    private final Executor loop;
-    private final Executor executor;
+    /** Bounds {@link #handledCalls} to about 30 MB. */
+    private static final int MAX_HANDLED_CALL_COUNT = 200_000;
+
+    /** Half of the events above its cursor that a partition can have acknowledged by call. */
+    private static final int MAX_UNDRAINED_EVENT_COUNT = 32_768;
+
+    private final HandlerRunner runner;
     private final int parallelism;
-    private final EventHandler handler;
     private final Listener listener;
-    private final ArrayDeque<Task> window = new ArrayDeque<>();
-    private final PriorityQueue<Task> readyTasks =
-            new PriorityQueue<>(Comparator.comparingLong(task -> task.event.getOffset()));
+
+    /** The unhandled events, in offset order. */
+    private final Set<Task> pendingTasks = new LinkedHashSet<>();
+
+    private final PriorityQueue<Task> readyTasks = new PriorityQueue<>(Comparator.comparingLong(task -> task.index));
     private final Map<String, Task> lastTaskByInteraction = new HashMap<>();
+    private final HandledCalls handledCalls = new HandledCalls();
+    private long addedCount;
     private long pendingBytes;
     private long lastHandledOffset;
     private int runningCount;
-    private volatile boolean stopped;
+    private boolean dispatching;
 
-    ParallelDispatcher(Executor loop, Executor executor, int parallelism, EventHandler handler, Listener listener) {
-        this.loop = loop;
-        this.executor = executor;
+    ParallelDispatcher(HandlerRunner runner, int parallelism, Listener listener) {
+        this.runner = runner;
         this.parallelism = parallelism;
-        this.handler = handler;
         this.listener = listener;
     }
 
     @Override
     public void addEvent(Event event) {
-        var task = new Task(event);
+        var task = new Task(event, addedCount++);
         for (String interactionId : task.interactionIds) {
             Task predecessor = lastTaskByInteraction.put(interactionId, task);
             if (predecessor != null) {
@@ -54,7 +58,7 @@ final class ParallelDispatcher implements Dispatcher {
                 task.predecessorCount++;
             }
         }
-        window.add(task);
+        pendingTasks.add(task);
         pendingBytes += event.getByteCount();
         if (task.predecessorCount == 0) {
             readyTasks.add(task);
@@ -63,27 +67,37 @@ final class ParallelDispatcher implements Dispatcher {
 
     @Override
     public void dispatchEvents() {
-        while (!stopped && runningCount < parallelism && !readyTasks.isEmpty() && listener.canStartHandler()) {
+        // A handler that runs on the event loop finishes within this method.
+        if (dispatching) {
+            return;
+        }
+        dispatching = true;
+        while (runningCount < parallelism
+                && !readyTasks.isEmpty()
+                && runner.canStart(readyTasks.element().event.getOffset())) {
             Task task = readyTasks.remove();
             runningCount++;
-            try {
-                executor.execute(() -> runHandler(task));
-            } catch (RejectedExecutionException rejection) {
-                finishTask(task, rejection);
-            }
+            task.run.startAttempt();
         }
+        dispatching = false;
     }
 
     @Override
-    public void stop() {
-        stopped = true;
+    public long findDrainOffset() {
+        long offset = 0;
+        for (Task task : pendingTasks) {
+            if (task.index < addedCount - MAX_UNDRAINED_EVENT_COUNT && task.event.getOffset() < lastHandledOffset) {
+                offset = task.event.getOffset();
+            }
+        }
+        return offset;
     }
 
     @Override
     public OptionalLong findFirstPendingOffset() {
-        return window.isEmpty()
+        return pendingTasks.isEmpty()
                 ? OptionalLong.empty()
-                : OptionalLong.of(window.getFirst().event.getOffset());
+                : OptionalLong.of(pendingTasks.iterator().next().event.getOffset());
     }
 
     @Override
@@ -93,38 +107,17 @@ final class ParallelDispatcher implements Dispatcher {
 
     @Override
     public Map<String, Long> getHandledSequences() {
-        return window.stream()
-                .filter(task -> task.handled)
-                .map(task -> task.event)
-                .collect(Collectors.toMap(Event::getCallId, Event::getSequence, Math::max));
+        return handledCalls.getSequencesAfter(findFirstPendingOffset().orElse(Long.MAX_VALUE));
     }
 
     @Override
-    public long getPendingBytes() {
-        return pendingBytes;
+    public boolean isFull() {
+        return pendingBytes >= MAX_PENDING_BYTES || handledCalls.getCallCount() >= MAX_HANDLED_CALL_COUNT;
     }
 
     @Override
     public boolean isHandlerRunning() {
         return runningCount > 0;
-    }
-
-    private void runHandler(Task task) {
-        if (!listener.canStartHandler()) {
-            loop.execute(() -> {
-                runningCount--;
-                readyTasks.add(task);
-                listener.onProgress();
-            });
-            return;
-        }
-        try {
-            handler.handleEvent(task.event);
-        } catch (Throwable failure) {
-            loop.execute(() -> finishTask(task, failure));
-            return;
-        }
-        loop.execute(() -> finishTask(task, null));
     }
 
     private void finishTask(Task task, @Nullable Throwable failure) {
@@ -133,29 +126,43 @@ final class ParallelDispatcher implements Dispatcher {
             listener.onHandlerFailure(failure);
             return;
         }
-        task.handled = true;
+        if (task.run.getHandledOffset() == 0) {
+            readyTasks.add(task);
+        } else {
+            removeTask(task);
+        }
+        listener.onProgress();
+    }
+
+    private void removeTask(Task task) {
+        pendingTasks.remove(task);
+        pendingBytes -= task.event.getByteCount();
         lastHandledOffset = Math.max(lastHandledOffset, task.event.getOffset());
+        handledCalls.addEvent(task.event);
+        handledCalls.removeBefore(findFirstPendingOffset().orElse(Long.MAX_VALUE));
         task.interactionIds.forEach(interactionId -> lastTaskByInteraction.remove(interactionId, task));
         for (Task dependent : task.dependents) {
             if (--dependent.predecessorCount == 0) {
                 readyTasks.add(dependent);
             }
         }
-        while (!window.isEmpty() && window.getFirst().handled) {
-            pendingBytes -= window.removeFirst().event.getByteCount();
-        }
-        listener.onProgress();
     }
 
-    private static final class Task {
+    private final class Task {
         private final Event event;
+
+        /** The number of events that were added before this one. */
+        private final long index;
+
+        private final HandlerRunner.Run run;
         private final Set<String> interactionIds = new LinkedHashSet<>(2);
         private final List<Task> dependents = new ArrayList<>(1);
         private int predecessorCount;
-        private boolean handled;
 
-        Task(Event event) {
+        Task(Event event, long index) {
             this.event = event;
+            this.index = index;
+            run = runner.createRun(new Event[] {event}, failure -> finishTask(this, failure));
             interactionIds.add(event.getInteractionId());
             event.getSources().forEach(source -> interactionIds.add(source.interactionId()));
             event.getTargets().forEach(target -> interactionIds.add(target.interactionId()));

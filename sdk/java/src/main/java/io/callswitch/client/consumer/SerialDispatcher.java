@@ -5,17 +5,14 @@ import io.netty.channel.EventLoop;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.OptionalLong;
-import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
-import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** Handles one event or one batch at a time, in offset order. One executor task handles all events that are pending when it starts. */
 final class SerialDispatcher implements Dispatcher {
     private final EventLoop loop;
-    private final Executor executor;
-    private final RangeHandler handler;
+    private final HandlerRunner runner;
     private final int maxBatchSize;
     private final long maxDelayNanos;
     private final Listener listener;
@@ -23,27 +20,16 @@ final class SerialDispatcher implements Dispatcher {
     private long pendingBytes;
     private long flushOffset;
     private @Nullable Future<?> flushTimer;
-    private boolean running;
-    private volatile long handledOffset;
-    private volatile boolean stopped;
+    private HandlerRunner.@Nullable Run run;
 
-    /** Handles the elements of {@code events} from {@code startIndex} to before {@code endIndex}. */
-    interface RangeHandler {
-        void handleRange(Event[] events, int startIndex, int endIndex) throws Exception;
-    }
+    /** The last handled offset of the runs that have ended. */
+    private long handledOffset;
 
-    SerialDispatcher(
-            EventLoop loop,
-            Executor executor,
-            int maxBatchSize,
-            Duration maxDelay,
-            RangeHandler handler,
-            Listener listener) {
+    SerialDispatcher(EventLoop loop, HandlerRunner runner, int maxBatchSize, Duration maxDelay, Listener listener) {
         this.maxBatchSize = maxBatchSize;
         this.maxDelayNanos = maxDelay.toNanos();
         this.loop = loop;
-        this.executor = executor;
-        this.handler = handler;
+        this.runner = runner;
         this.listener = listener;
     }
 
@@ -64,7 +50,9 @@ final class SerialDispatcher implements Dispatcher {
 
     @Override
     public void dispatchEvents() {
-        if (running || stopped || pending.isEmpty() || !listener.canStartHandler()) {
+        if (run != null
+                || pending.isEmpty()
+                || !runner.canStart(pending.getFirst().getOffset())) {
             return;
         }
         if (maxDelayNanos > 0
@@ -77,15 +65,11 @@ final class SerialDispatcher implements Dispatcher {
             flushTimer.cancel(false);
             flushTimer = null;
         }
-        running = true;
         Event[] batch = pending.toArray(new Event[0]);
         // If the lease ends within these events, the rest have no flushTimer.
         flushThrough(batch[batch.length - 1].getOffset());
-        try {
-            executor.execute(() -> handleBatch(batch));
-        } catch (RejectedExecutionException rejection) {
-            finishBatch(rejection);
-        }
+        run = runner.createRun(batch, this::finishRun);
+        run.startAttempt();
     }
 
     @Override
@@ -95,12 +79,7 @@ final class SerialDispatcher implements Dispatcher {
 
     @Override
     public long getLastHandledOffset() {
-        return handledOffset;
-    }
-
-    @Override
-    public void stop() {
-        stopped = true;
+        return run == null ? handledOffset : Math.max(handledOffset, run.getHandledOffset());
     }
 
     @Override
@@ -112,39 +91,18 @@ final class SerialDispatcher implements Dispatcher {
     }
 
     @Override
-    public long getPendingBytes() {
-        return pendingBytes;
+    public boolean isFull() {
+        return pendingBytes >= MAX_PENDING_BYTES;
     }
 
     @Override
     public boolean isHandlerRunning() {
-        return running;
+        return run != null;
     }
 
-    private void handleBatch(Event[] batch) {
-        Throwable failure = runHandler(batch);
-        if (loop.inEventLoop()) {
-            finishBatch(failure);
-        } else {
-            loop.execute(() -> finishBatch(failure));
-        }
-    }
-
-    private @Nullable Throwable runHandler(Event[] batch) {
-        try {
-            for (int index = 0; index < batch.length && !stopped && listener.canStartHandler(); index += maxBatchSize) {
-                int endIndex = index + Math.min(maxBatchSize, batch.length - index);
-                handler.handleRange(batch, index, endIndex);
-                handledOffset = batch[endIndex - 1].getOffset();
-            }
-            return null;
-        } catch (Throwable failure) {
-            return failure;
-        }
-    }
-
-    private void finishBatch(@Nullable Throwable failure) {
-        running = false;
+    private void finishRun(@Nullable Throwable failure) {
+        handledOffset = getLastHandledOffset();
+        run = null;
         removeHandledEvents();
         if (failure == null) {
             listener.onProgress();
@@ -154,7 +112,7 @@ final class SerialDispatcher implements Dispatcher {
     }
 
     private void removeHandledEvents() {
-        long offset = handledOffset;
+        long offset = getLastHandledOffset();
         while (!pending.isEmpty() && pending.getFirst().getOffset() <= offset) {
             pendingBytes -= pending.removeFirst().getByteCount();
         }

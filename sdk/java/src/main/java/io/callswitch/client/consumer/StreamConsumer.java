@@ -29,6 +29,7 @@ final class StreamConsumer implements PartitionContext {
     private final ConsumerListener listener;
     private final IntConsumer partitionCountListener;
     private final ResumingStream stream;
+    private final HandlerRunner runner;
     private final Dispatcher dispatcher;
     private final Acknowledger acknowledger;
     private final HandlerLease lease;
@@ -84,7 +85,10 @@ final class StreamConsumer implements PartitionContext {
                 assignment,
                 listener,
                 callbacks);
-        dispatcher = options.dispatcherFactory().createDispatcher(loop, this, callbacks);
+        runner = new HandlerRunner(loop, options, this, callbacks);
+        dispatcher = options.parallelism() > 1
+                ? new ParallelDispatcher(runner, options.parallelism(), callbacks)
+                : new SerialDispatcher(loop, runner, options.maxBatchSize(), options.maxBatchDelay(), callbacks);
         acknowledger = new Acknowledger(loop, options, assignment, stream, lease, callbacks);
     }
 
@@ -153,7 +157,7 @@ final class StreamConsumer implements PartitionContext {
     }
 
     void stop() {
-        dispatcher.stop();
+        runner.stopAfter(0);
         loop.execute(() -> beginStop(null));
     }
 
@@ -172,15 +176,13 @@ final class StreamConsumer implements PartitionContext {
     }
 
     private void advance() {
-        if (state == State.RUNNING) {
+        if (state == State.RUNNING || state == State.STOPPING) {
             dispatcher.dispatchEvents();
         }
         updateProcessedOffset();
         acknowledger.onProgress();
         followAckRequest();
-        stream.setReading(state == State.RUNNING
-                && dispatcher.getPendingBytes() < Dispatcher.MAX_PENDING_BYTES
-                && !(awaitsLoadedOffset && holdsPartition));
+        stream.setReading(state == State.RUNNING && !dispatcher.isFull() && !(awaitsLoadedOffset && holdsPartition));
         if (state == State.STOPPING && !dispatcher.isHandlerRunning()) {
             if (failure != null
                     || getFinishedOffset() >= processedOffset
@@ -251,11 +253,12 @@ final class StreamConsumer implements PartitionContext {
         }
         state = State.STOPPING;
         failure = failure == null ? cause : failure;
-        dispatcher.stop();
+        runner.stopAfter(failure == null && options.subscriptionName() != null ? dispatcher.findDrainOffset() : 0);
         // A partition stays connected until its last acknowledgment, so that its next consumer repeats nothing.
         if (options.subscriptionName() == null || !holdsPartition) {
             stream.close();
         }
+        runner.cancelRetries();
         advance();
     }
 
@@ -337,7 +340,7 @@ final class StreamConsumer implements PartitionContext {
 
         @Override
         public boolean isBufferFull() {
-            return dispatcher.getPendingBytes() >= Dispatcher.MAX_PENDING_BYTES;
+            return dispatcher.isFull();
         }
 
         @Override
