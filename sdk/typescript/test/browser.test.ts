@@ -5,7 +5,6 @@ import { after, test, type TestContext } from "node:test";
 import { launchChromium, listenOnFreePort, startCluster, waitUntil } from "@callswitch/testing";
 import { CallswitchClient } from "../src/index.js";
 import { Latch } from "./support/latch.js";
-import { sendProblem, startMockNode, startStream } from "./support/mock-node.js";
 import { listOffsets } from "./support/offsets.js";
 
 const PAGE = `<!doctype html><script type="module">
@@ -133,21 +132,4 @@ test("a reconnecting WebSocket does not take a recreated subscription", async (c
   await waitUntil("it fails or reconnects", async () => (await page.title()) !== "ready" || (await readEpoch()) > 0);
   assert.equal(await readEpoch(), 0);
   assert.equal(await page.title(), "consumer_superseded");
-});
-
-test("a subscription's consumer reconnects to a gateway of 0.2.0, which knows no resumed epoch", async (context) => {
-  let streamCount = 0;
-  const { server, url } = await startMockNode(context, (response, request) => {
-    response.setHeader("access-control-allow-origin", "*");
-    if (request.headers["access-control-request-headers"]) return response.writeHead(204).end();
-    if (request.url.searchParams.has("resume_epoch")) return sendProblem(response, 401, "unauthorized", "rejected");
-    streamCount++;
-    startStream(response, request);
-    return response.end();
-  });
-  server.on("upgrade", (_request, socket) => socket.destroy());
-
-  await openTicketPage(context, [url], () => "/v1/subscriptions/billing/events?ticket=t");
-
-  await waitUntil("the consumer reconnects", () => streamCount > 1);
 });

@@ -28,17 +28,6 @@ test("a deletion that a proxy has repeated is not reported as rejected", async (
   assert.notEqual(outcome, "rejected", "The deletion took effect");
 });
 
-test("a consumer with several URLs connects to a gateway of release 0.1.0", async (context) => {
-  const { url } = await startMockNode(context, (response, request) =>
-    request.url.searchParams.has("movable")
-      ? sendProblem(response, 400, "invalid_request", "rejected")
-      : startStream(response, request),
-  );
-  const { client } = await startMockNode(context, () => undefined, { urls: [`${url}/a`, `${url}/b`] });
-
-  await client.consumeEvents(() => undefined).waitUntilReady();
-});
-
 /** Each response takes 1.3 s, as on a new TLS connection with a round trip of 430 ms. The client has its default timeouts. */
 function startDistantNode(context: TestContext, respond: Responder) {
   const respondAfterDelay: Responder = (response, request) => setTimeout(1300).then(() => respond(response, request));

@@ -4,11 +4,11 @@ import type { AddressInfo } from "node:net";
 import { test } from "node:test";
 import { setTimeout } from "node:timers/promises";
 import { waitUntil } from "@callswitch/testing";
-import { type CallEvent, type CallswitchClient, consumeWithTickets, type SubscriptionOptions } from "../src/index.js";
+import { consumeWithTickets } from "../src/index.js";
 import { Latch } from "./support/latch.js";
 import { formatMessages, sendJson, sendProblem, startMockNode, startStream } from "./support/mock-node.js";
 import { MODES, startConsumer } from "./support/modes.js";
-import { formatEvents, listOffsets } from "./support/offsets.js";
+import { formatEvents } from "./support/offsets.js";
 
 for (const mode of MODES) {
   test(`a ${mode} consumer lets the event loop run during a backlog of synchronous handlers`, async (context) => {
@@ -111,8 +111,8 @@ test("names its epoch when it reconnects, and repeats no buffered event that a r
 
   assert.deepEqual(sequences, [1, 2, 3, 4]);
   assert.deepEqual(
-    requests.filter(({ body }) => !body).map(({ headers }) => headers["callswitch-resume-epoch"]),
-    [undefined, "1"],
+    requests.filter(({ body }) => !body).map(({ url }) => url.searchParams.get("resume_epoch")),
+    [null, "1"],
   );
 });
 
@@ -238,7 +238,7 @@ test("names no epoch when it reconnects with the ticket of a standby", async (co
   await waitUntil("it reconnects", () => requests.length >= 2);
   await consumer.stop();
 
-  assert.equal(requests[1]?.headers["callswitch-resume-epoch"], undefined);
+  assert.equal(requests[1]?.url.searchParams.has("resume_epoch"), false);
 });
 
 test("resumes at the cursor if its own acknowledgment has moved that past its received events", async (context) => {
@@ -279,26 +279,6 @@ test("resumes at the cursor again after a lost ready message", async (context) =
   await Promise.race([consumer.done, lastEvent.released]);
 
   assert.deepEqual(offsets, [1, 4]);
-});
-
-test("does not resume at the cursor of a recreated subscription", async (context) => {
-  // Like a gateway of 0.2.0, this node ignores the resumed epoch.
-  const { client } = await startMockNode(context, (response, request) => {
-    if (request.body) return sendProblem(response, 409, "consumer_superseded", "rejected");
-    if (request.url.searchParams.has("after_offset")) return sendProblem(response, 409, "cursor_conflict", "rejected");
-    startStream(response, request);
-    const isFirst = request.url.searchParams.get("attempt") === "1";
-    return isFirst ? response.end(formatEvents(0, 1)) : response.write(formatEvents(3, 4));
-  });
-  let connectionCount = 0;
-
-  const consumer = startConsumer(client, "serial", () => undefined, {
-    standby: false,
-    onConnected: () => connectionCount++,
-  });
-
-  await assert.rejects(consumer.done, { code: "consumer_superseded" });
-  assert.equal(connectionCount, 1);
 });
 
 test("stops extending the timeout of a stored offset's validation while the gateway answers nothing", async (context) => {

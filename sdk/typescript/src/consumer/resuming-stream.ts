@@ -2,7 +2,7 @@ import { CallswitchError, convertFailure } from "../errors.js";
 import type { CallEvent, ControlMessage } from "../generated/schemas.js";
 import { parseJson } from "../json.js";
 import { type Endpoints, SHORT_ATTEMPT_COUNT, SHORT_ATTEMPT_TIMEOUT_MS } from "../transport/endpoints.js";
-import { fetchResponse, IS_NODE } from "../transport/http.js";
+import { fetchResponse } from "../transport/http.js";
 import { appendQuery } from "../transport/paths.js";
 import { openEventStream, openWebSocketStream, type StreamReader } from "../transport/stream-readers.js";
 import { AttemptController, getBackoffMs, waitForDelay } from "../transport/timers.js";
@@ -45,8 +45,8 @@ export interface StreamSink {
   onEvents(events: CallEvent[]): Promise<void>;
   /** Returns the offset to start after. The stream then reconnects, so that the gateway validates it. */
   loadOffset?: (connection: Connection) => Promise<number>;
-  /** Rejects unless the epoch of the last connection is still the subscription's. */
-  verifyEpoch?: (signal: AbortSignal) => Promise<undefined>;
+  /** Whether the sink acknowledges the events of a subscription. */
+  acknowledges: boolean;
   onStandby(): void;
   /** The gateway saved the connection after `requestTimeMs`. */
   onConnected(connection: Connection, requestTimeMs: number): void;
@@ -81,12 +81,6 @@ export class ResumingStream {
   #hasValidatedOffset = false;
   /** Whether the cursor is known to be above `receivedOffset`. */
   #resumesAtCursor = false;
-  /** An epoch is verified only once, because the next attempt can replace it and lose its `ready` message. */
-  #hasVerifiedEpoch = false;
-  /** Whether a gateway has refused a request with `movable` since the last `ready` message. */
-  #omitsMovable = false;
-  /** Whether a gateway has refused a request with `resume_epoch` since the last `ready` message. */
-  #omitsResumeParameter = false;
   #requestTimeMs = 0;
   /** The connection that holds the partition while the gateway validates a loaded offset for the next one. */
   #retainedAttempt: AttemptController | undefined;
@@ -125,7 +119,7 @@ export class ResumingStream {
       const url = this.#assignedUrl ?? this.source.gateways.currentUrl;
       this.#isMoving = false;
       const attempt = new AttemptController(stopSignal);
-      let failure = await this.#readConnection(url, attempt).catch((error) => convertFailure(url, error));
+      const failure = await this.#readConnection(url, attempt).catch((error) => convertFailure(url, error));
       const timedOut = attempt.signal.aborted;
       if (failure) attempt.close();
       else this.#retainedAttempt = attempt;
@@ -135,32 +129,13 @@ export class ResumingStream {
       this.sink.onConnectionEnded();
       if (stopSignal.aborted) return;
       if (!failure) continue;
-      // Release 0.2.0 does not know `resume_epoch`, nor 0.1.0 `movable`, and their tickets do not allow them.
-      const mayHaveUnknownParameter = failure.status === 400 || failure.status === 401;
-      if (this.#sendsResumeParameter && mayHaveUnknownParameter) {
-        this.#omitsResumeParameter = true;
-        continue;
-      }
-      if (this.#sendsMovable && mayHaveUnknownParameter) {
-        this.#omitsMovable = true;
-        continue;
-      }
       // This consumer's acknowledgment can move the cursor over events that its predecessor acknowledged by call.
-      if (
+      this.#resumesAtCursor =
         failure.code === "cursor_conflict" &&
         this.#hasValidatedOffset &&
         !this.#resumesAtCursor &&
-        this.sink.verifyEpoch
-      ) {
-        // A gateway of 0.2.0 ignores the resumed epoch, so the cursor may be that of a recreated subscription.
-        failure = this.#hasVerifiedEpoch
-          ? undefined
-          : await this.sink.verifyEpoch(stopSignal).catch((error) => convertFailure(url, error));
-        this.#hasVerifiedEpoch = !failure;
-        this.#resumesAtCursor = !failure;
-        if (!failure || stopSignal.aborted) continue;
-      }
-      this.#resumesAtCursor = false;
+        this.sink.acknowledges;
+      if (this.#resumesAtCursor) continue;
       if (!this.isTemporary(failure)) throw failure;
       // Only the end of a ticket is both temporary and `unauthorized`. That is no fault of the gateway.
       if (failure.code === "unauthorized") continue;
@@ -188,15 +163,6 @@ export class ResumingStream {
   #closeRetainedConnection(): void {
     this.#retainedAttempt?.close();
     this.#retainedAttempt = undefined;
-  }
-
-  get #sendsMovable(): boolean {
-    return !this.source.gateways.hasSingleUrl && !this.#omitsMovable;
-  }
-
-  /** A browser's WebSocket cannot send the header, and the CORS policy of 0.2.0 does not allow it. */
-  get #sendsResumeParameter(): boolean {
-    return !IS_NODE && this.#consumerEpoch > 0 && !this.#omitsResumeParameter;
   }
 
   #isShortAttempt(): boolean {
@@ -240,19 +206,16 @@ export class ResumingStream {
       appendQuery(url, {
         after_offset: this.#resumesAtCursor ? undefined : this.receivedOffset,
         heartbeat_ms: this.#usesShortTimeouts ? SINGLE_URL_HEARTBEAT_MS : undefined,
-        movable: this.#sendsMovable ? "true" : undefined,
+        movable: this.source.gateways.hasSingleUrl ? undefined : "true",
         instance_id: instance.id,
         attempt: ++instance.attemptCount,
-        resume_epoch: this.#sendsResumeParameter && !isStandby ? this.#consumerEpoch : undefined,
+        resume_epoch: this.#consumerEpoch > 0 && !isStandby ? this.#consumerEpoch : undefined,
         partition,
         ...(isShared && { balance: "true", standby: String(this.#consumerEpoch === 0) }),
       });
     // After a failed upgrade, the same request by HTTP gets the gateway's error.
     const reader = this.source.usesWebSocket ? await openWebSocketStream(createAttemptUrl(), signal) : undefined;
-    const headers = { ...this.source.headers };
-    if (IS_NODE && this.#consumerEpoch > 0 && !isStandby)
-      headers["callswitch-resume-epoch"] = String(this.#consumerEpoch);
-    return reader ?? openEventStream(createAttemptUrl(), headers, signal);
+    return reader ?? openEventStream(createAttemptUrl(), this.source.headers, signal);
   }
 
   async #handleMessages(url: string, messages: string[]): Promise<void> {
@@ -269,11 +232,8 @@ export class ResumingStream {
         offset = Math.max(offset ?? 0, message.scanned_offset);
       } else if (message.type === "ready") {
         this.#consumerEpoch = message.consumer_epoch;
-        this.#hasVerifiedEpoch = false;
         this.#failureCount = 0;
         this.assignment.instance.hasConnected = true;
-        this.#omitsMovable = false;
-        this.#omitsResumeParameter = false;
         this.#closeRetainedConnection();
         this.connection = { url, consumerEpoch: message.consumer_epoch, afterOffset: message.after_offset };
         if (this.sink.loadOffset && this.receivedOffset === undefined) return;

@@ -130,7 +130,6 @@ export class StreamConsumer implements PartitionContext {
 
   #createSink(onReady: () => void): StreamSink {
     const { loadOffset } = this.options;
-    const send = this.#sendAcknowledgment;
     return {
       loadOffset:
         loadOffset &&
@@ -153,8 +152,7 @@ export class StreamConsumer implements PartitionContext {
         await (this.#dispatching = this.#dispatcher.addEvents(events));
         this.#handleProgress();
       },
-      verifyEpoch:
-        send && (async (signal) => void (await send({ consumer_epoch: this.#consumerEpoch, offset: 0 }, { signal }))),
+      acknowledges: this.#sendAcknowledgment !== undefined,
       onStandby: onReady,
       onConnectionEnded: () => {
         if (this.#sendAcknowledgment) this.#lease.revoke();

@@ -8,7 +8,6 @@ import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -31,13 +30,11 @@ public final class Subscriptions {
     /** Creates a subscription whose partitions several consumers can share. */
     public CompletableFuture<Subscription> createSubscription(
             String name, Filter filter, Subscription.Start start, int partitionCount, Subscription.Order order) {
-        var body = new HashMap<String, Object>(
-                Map.of("filter", filter.toMap(), "start", start.name().toLowerCase(Locale.ROOT)));
-        // Release 0.1.0 refuses these fields, even with their default values.
-        if (partitionCount != 1 || order != Subscription.Order.CAUSAL) {
-            body.put("partitions", partitionCount);
-            body.put("order", order.name().toLowerCase(Locale.ROOT));
-        }
+        var body = Map.of(
+                "filter", filter.toMap(),
+                "start", start.name().toLowerCase(Locale.ROOT),
+                "partitions", partitionCount,
+                "order", order.name().toLowerCase(Locale.ROOT));
         return client.sendGatewayRequest("PUT", formatPath(name), body).thenApply(Subscription::new);
     }
 

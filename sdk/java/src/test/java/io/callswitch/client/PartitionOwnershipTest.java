@@ -78,24 +78,6 @@ class PartitionOwnershipTest extends ScriptedCluster {
     }
 
     @Test
-    void doesNotResumeAtTheCursorOfARecreatedSubscription() throws Exception {
-        var consumer = builder.ackInterval(NO_PERIODIC_ACKS).start(this::recordEvent);
-        handleFirstEvent(consumer).disconnect();
-
-        takeStreamRequest().respondWithProblem(409, "cursor_conflict", "rejected");
-
-        waitUntil(() -> {
-            while (!first.listWaitingRequests().isEmpty()) {
-                Exchange request = first.takeRequest();
-                assertThat(request.getLine()).endsWith("/acks");
-                refuseAck(request);
-            }
-            return consumer.getCompletion().isDone();
-        });
-        assertThat(getFailure(consumer.getCompletion()).getCode()).isEqualTo(EventConsumer.SUPERSEDED);
-    }
-
-    @Test
     void stopsAtARefusedAcknowledgmentBeforeItReadsTheSupersededMessage() throws Exception {
         var consumer = builder.transport(StreamTransport.SSE).start(this::recordEvent);
         Exchange stream = first.takeRequest().startStream(7, 0);

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.callswitch.client.model.Filter;
-import io.callswitch.client.model.Subscription;
 import io.callswitch.client.transport.Paths;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -30,35 +29,6 @@ class SubscriptionRequestsTest extends ScriptedCluster {
             first.takeRequest().respond(404, NOT_FOUND);
 
             assertThatThrownBy(deletion::join).hasMessageContaining("absent");
-        }
-    }
-
-    @Test
-    void omitsTheDefaultPartitionsAndOrder() throws Exception {
-        try (var client = createClient()) {
-            var creation =
-                    client.getSubscriptions().createSubscription("billing", Filter.ALL, Subscription.Start.LATEST);
-            var request = first.takeRequest();
-            request.respond(200, "{'name':'billing'}");
-
-            assertThat(request.json().propertyNames()).containsExactlyInAnyOrder("filter", "start");
-            assertThat(creation.join().getPartitionCount()).isEqualTo(1);
-        }
-    }
-
-    @Test
-    void omitsMovableForAGatewayThatDoesNotKnowIt() throws Exception {
-        try (var client = createClient()) {
-            client.consumeEvents(Filter.ALL).start(event -> {});
-            first.takeRequest()
-                    .respond(
-                            400,
-                            "{'code':'invalid_request','outcome':'rejected','detail':'The query parameter \\'movable\\' is unknown.'}");
-
-            var retry = first.takeRequest();
-            assertThat(retry.getParameter("movable")).isEmpty();
-            retry.startStream(0, 0).disconnect();
-            assertThat(first.takeRequest().getParameter("movable")).containsExactly("true");
         }
     }
 

@@ -241,7 +241,7 @@ final class Acknowledger {
     }
 
     /** Moves no cursor, but fails unless the epoch is current. */
-    CompletableFuture<Void> postEmptyAck() {
+    private CompletableFuture<Void> postEmptyAck() {
         return postAck(createAck("offset", 0L), 0);
     }
 

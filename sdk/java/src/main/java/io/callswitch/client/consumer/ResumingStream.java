@@ -18,7 +18,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -60,10 +59,6 @@ final class ResumingStream implements MessageConnection.Listener {
     private boolean validatingOffset;
     private boolean resumesAtCursor;
 
-    /** An epoch is verified only once, because the next attempt can replace it and lose its {@code ready} message. */
-    private boolean hasVerifiedEpoch;
-
-    private boolean omitsMovable;
     private int validationTimeoutCount;
     private boolean reading = true;
     private boolean readSinceIdleCheck;
@@ -78,9 +73,6 @@ final class ResumingStream implements MessageConnection.Listener {
         long getHandledOffset();
 
         void onConnectionEnded();
-
-        /** Fails unless the epoch of the last connection is still the subscription's. */
-        CompletableFuture<Void> verifyEpoch();
 
         void onStandby();
 
@@ -306,22 +298,13 @@ final class ResumingStream implements MessageConnection.Listener {
     public void onFailure(CallswitchException failure) {
         long failureNanos = ready ? System.nanoTime() : attemptStartNanos;
         closeConnection();
-        // Release 0.1.0 does not know that parameter.
-        if (!omitsMovable
-                && failure.getCode().equals("invalid_request")
-                && failure.getProblem().path("detail").asString("").contains("\"movable\" is unknown")) {
-            omitsMovable = true;
-            gateway = null;
-            setTimer(0, this::connect);
-            return;
-        }
         // This consumer's acknowledgment can move the cursor over events that its predecessor acknowledged by call.
         resumesAtCursor = failure.getCode().equals("cursor_conflict")
                 && consumerEpoch > 0
                 && !validatingOffset
                 && !resumesAtCursor;
         if (resumesAtCursor) {
-            connectIfEpochIsCurrent(failure);
+            setTimer(0, this::connect);
             return;
         }
         if (!policy.recordFailure(failure)) {
@@ -336,32 +319,6 @@ final class ResumingStream implements MessageConnection.Listener {
         setTimer(policy.takeDelayMillis(failure, failed, connectingMillis), this::connect);
         sink.onReadComplete();
         listener.onDisconnected(failure);
-    }
-
-    /** A gateway of 0.2.0 ignores the resumed epoch, so the cursor of {@code conflict} may be that of a recreated subscription. */
-    private void connectIfEpochIsCurrent(CallswitchException conflict) {
-        if (hasVerifiedEpoch) {
-            setTimer(0, this::connect);
-            return;
-        }
-        long expectedAttemptCount = attemptCount;
-        var unused = sink.verifyEpoch()
-                .whenCompleteAsync(
-                        (ignored, error) -> {
-                            if (closed || attemptCount != expectedAttemptCount) {
-                                return;
-                            }
-                            if (error == null) {
-                                hasVerifiedEpoch = true;
-                                connect();
-                            } else {
-                                onFailure(
-                                        StreamConsumer.unwrapFailure(error) instanceof CallswitchException failure
-                                                ? failure
-                                                : conflict);
-                            }
-                        },
-                        loop);
     }
 
     private Event createEvent(byte[] bytes, int start, int end) {
@@ -417,10 +374,8 @@ final class ResumingStream implements MessageConnection.Listener {
 
     private void handleReady(JsonNode message) {
         ready = true;
-        hasVerifiedEpoch = false;
         validatingOffset = false;
         resumesAtCursor = false;
-        omitsMovable = false;
         validationTimeoutCount = 0;
         closeRetainedConnection();
         recordReady();
@@ -498,7 +453,7 @@ final class ResumingStream implements MessageConnection.Listener {
             query.addParam("heartbeat_ms", Long.toString(ReconnectPolicy.SINGLE_URL_HEARTBEAT_MILLIS));
         }
         // With one URL, only the gateway can tell whether that is a load balancer's.
-        if (!omitsMovable && (!options.movable() || !gateways.hasSingleUrl())) {
+        if (!options.movable() || !gateways.hasSingleUrl()) {
             query.addParam("movable", Boolean.toString(options.movable()));
         }
         if (options.usesCompression()) {

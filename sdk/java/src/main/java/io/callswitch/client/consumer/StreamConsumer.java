@@ -312,11 +312,6 @@ final class StreamConsumer implements PartitionContext {
         }
 
         @Override
-        public CompletableFuture<Void> verifyEpoch() {
-            return acknowledger.postEmptyAck();
-        }
-
-        @Override
         public boolean canStartHandler() {
             return lease.isValid();
         }
