@@ -14,6 +14,7 @@ const STATUS_CLASSES = {
   removing: "warning",
   lagging: "warning",
   blocked: "warning",
+  stalled: "warning",
   disconnected: "warning",
   offline: "critical",
   incompatible: "critical",

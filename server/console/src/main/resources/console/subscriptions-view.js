@@ -102,6 +102,7 @@ function formatLastAcknowledgment({ last_ack_time }) {
 function getStatus(row) {
   if ("name" in row && row.expired) return "expired";
   if (!row.connected) return "disconnected";
+  if (row.stalled) return "stalled";
   if (row.blocked) return "blocked";
   return row.lag_seconds > LAGGING_SECONDS ? "lagging" : "current";
 }

@@ -316,7 +316,7 @@ paths:
       - $ref: '#/components/parameters/name'
     post:
       operationId: seekSubscription
-      summary: Move the cursor of every partition and end their streams
+      summary: Move the cursor of every partition, or of one, and end their streams
       tags: [subscriptions]
       security: [{token: [events]}, {token: [admin]}]
       parameters:

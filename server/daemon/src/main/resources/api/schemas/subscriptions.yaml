@@ -36,6 +36,7 @@ PartitionState:
     lag_seconds: {type: number, minimum: 0}
     connected: {type: boolean, description: Whether every partition has a connected consumer.}
     blocked: {type: boolean, description: Whether a consumer's socket is full because the consumer reads too slowly.}
+    stalled: {type: boolean, description: 'Whether a consumer has had the event after its cursor for 5 to 10 s without acknowledging it, as when its handler hangs.'}
     last_ack_time: {$ref: '#/components/schemas/Time'}
     gateway: {type: string, description: The node id of the consumer's gateway.}
     client_address: {type: string}
@@ -43,7 +44,7 @@ PartitionState:
     release_requested: {type: boolean, description: Present if the consumer should release the partition to another instance.}
     awaited_partition: {type: integer, minimum: 0, description: The partition whose acknowledgment the next event waits for.}
 Subscription:
-  description: The response to an acknowledgment that names a `partition` has the state of that partition only.
+  description: The response to an acknowledgment or a seek that names a `partition` has the state of that partition only.
   allOf:
     - $ref: '#/components/schemas/PartitionState'
     - type: object
@@ -66,22 +67,26 @@ SubscriptionPage:
     subscriptions: {type: array, items: {$ref: '#/components/schemas/Subscription'}}
     has_more: {type: boolean}
     next_after: {$ref: '#/components/schemas/Name'}
+SeekPartition: {type: integer, minimum: 0, description: The only partition to move. The default is all.}
 OffsetSeek:
   type: object
   required: [offset]
   properties:
     offset: {$ref: '#/components/schemas/Offset'}
+    partition: {$ref: '#/components/schemas/SeekPartition'}
 BoundarySeek:
   type: object
   required: [start]
   properties:
     start: {$ref: '#/components/schemas/StartPosition'}
+    partition: {$ref: '#/components/schemas/SeekPartition'}
 TimeSeek:
   description: Moves the cursor to just before the first event after `time`.
   type: object
   required: [time]
   properties:
     time: {$ref: '#/components/schemas/Time'}
+    partition: {$ref: '#/components/schemas/SeekPartition'}
 Seek:
   description: The new cursor.
   oneOf:

@@ -161,6 +161,61 @@ class PartitionedStreamTest {
         assertThat(connect(0).refusal.code()).isEqualTo(ErrorCode.CURSOR_EXPIRED);
     }
 
+    @Test
+    void forwardSeekOfOnePartitionSkipsOnlyItsUnacknowledgedEventsAndReleasesTheirJoin() {
+        node.createSubscription(ALL, CAUSAL);
+        List<RecordingSink> streams = connectAll();
+        node.publishEvents("c0-1", 1);
+        node.publishEvents("c0-2", 1);
+        node.publishEvents("c0-3", 1);
+        publishJoin("c1-1", "c0-1", "c1-2");
+        acknowledgeCalls(streams.getFirst(), Map.of("c0-3", 1L));
+
+        node.runOnCore(() -> node.feed.seek(KEY.withPartition(0), 1, _ -> {}));
+
+        assertThat(streams).extracting("supersededCause").containsExactly(FeedListener.Cause.SEEK, null, null);
+        assertThat(streams.get(1).offsets).containsExactly(4L);
+        assertThat(connect(0).offsets).containsExactly(2L);
+    }
+
+    @Test
+    void holdsAJoinForASourceThatASeekOfItsPartitionReplays() {
+        node.createSubscription(HOLDS, CAUSAL);
+        List<RecordingSink> streams = connectAll();
+        node.publishEvents("c0-1", 1);
+        acknowledge(streams, 0, 1);
+
+        node.runOnCore(() -> node.feed.seek(KEY.withPartition(0), 0, _ -> {}));
+        publishJoin("c1-1", "c0-1", "c1-2");
+        node.publishEvents("c1-2", 1);
+        assertThat(streams.get(1).offsets).isEmpty();
+
+        RecordingSink replay = connect(0);
+        assertThat(replay.offsets).containsExactly(1L);
+        acknowledge(List.of(replay), 0, 1);
+        assertThat(streams.get(1).offsets).containsExactly(3L);
+    }
+
+    @Test
+    void reportsOnlyThePartitionThatDoesNotAcknowledgeAsStalled() {
+        node.createSubscription(ALL, CAUSAL);
+        List<RecordingSink> streams = connectAll();
+        node.publishEvents("c0-1", 1);
+        node.publishEvents("c1-1", 1);
+        publishJoin("c1-2", "c0-1", "c1-3");
+        publishJoin("c0-2", "c1-3", "c0-3");
+        acknowledge(streams, 1, 2);
+        for (int second = 0; second < 12; second++) {
+            acknowledge(streams, 0, 0);
+            node.simulation.runFor(SECOND_MICROS);
+        }
+        assertThat(listStatuses()).containsExactly("stalled: true", "awaited_partition: 0", "");
+
+        acknowledge(streams, 0, 1);
+        node.simulation.runFor(SECOND_MICROS);
+        assertThat(listStatuses().getFirst()).isEqualTo("awaited_partition: 1");
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {SubscriptionKey.NO_PARTITION, 3})
     void refusesAMissingOrUnknownPartition(int partition) {
@@ -213,6 +268,13 @@ class PartitionedStreamTest {
 
         acknowledgeCalls(streams.getFirst(), Map.of("c0-1", 1L));
         assertThat(streams.get(1).offsets).containsExactly(101L);
+    }
+
+    private List<String> listStatuses() {
+        return node.feed.findLocal(KEY).partitions().stream()
+                .map(partition ->
+                        partition.holder().connection().getStatus().toString().strip())
+                .toList();
     }
 
     private void acknowledgeCalls(RecordingSink stream, Map<String, Long> sequences) {

@@ -20,7 +20,7 @@ public interface FeedListener {
      */
     default void onSuperseded(SubscriptionKey key, long consumerEpoch, Cause cause) {}
 
-    /** Reports an applied acknowledgment or claim, whichever replica received it. */
+    /** Reports an applied acknowledgment, claim or seek, whichever replica received it. */
     default void onPartitionChanged(SubscriptionKey key) {}
 
     /** The operation that ended a consumer epoch. */

@@ -135,7 +135,9 @@ final class ForwardedSubscriptions implements Subscriptions {
 
     @Override
     public void seek(SubscriptionKey key, long offset, Consumer<Result<Subscription>> callback) {
-        submit(createOperation(key).setSeekOffset(state.get().getOffsets().translateOffset(offset)), callback);
+        if (key.partition() == SubscriptionKey.NO_PARTITION || requireFormat4("A seek of one partition", callback)) {
+            submit(createOperation(key).setSeekOffset(state.get().getOffsets().translateOffset(offset)), callback);
+        }
     }
 
     @Override
@@ -173,7 +175,10 @@ final class ForwardedSubscriptions implements Subscriptions {
             long consumerEpoch,
             @Nullable ConnectionStatus status,
             Consumer<Result<Subscription>> callback) {
-        submit(createOperation(key).setReport(Operations.createReport(consumerEpoch, status)), callback);
+        ConnectionStatus reported = status == null || canWriteFormat4()
+                ? status
+                : status.toBuilder().clearStalled().build();
+        submit(createOperation(key).setReport(Operations.createReport(consumerEpoch, reported)), callback);
     }
 
     @Override
@@ -271,6 +276,20 @@ final class ForwardedSubscriptions implements Subscriptions {
                                         && problem.code() != ErrorCode.SUBSCRIPTION_NOT_FOUND
                                 ? new Result.Failure<>(problem)
                                 : Result.of(read.get())));
+    }
+
+    private boolean canWriteFormat4() {
+        return environment.network().getFormats().canWriteFormat4();
+    }
+
+    /** Returns false, having refused the request, before format 4 is active. */
+    private boolean requireFormat4(String feature, Consumer<Result<Subscription>> callback) {
+        if (!canWriteFormat4()) {
+            callback.accept(Result.ofError(
+                    ErrorCode.INVALID_REQUEST,
+                    feature + " needs format 4, which is active once every node and trunk runs release 0.4.0"));
+        }
+        return canWriteFormat4();
     }
 
     private void submit(Operation.Builder operation, Consumer<Result<Subscription>> callback) {

@@ -53,7 +53,7 @@ public interface Subscriptions {
     void delete(SubscriptionKey key, Consumer<Result<Subscription>> callback);
 
     /**
-     * Sets the cursor and raises the epoch of every partition. Fails with {@code CURSOR_EXPIRED} below the floor and with {@code
+     * Sets the cursor and raises the epoch of every partition or, from format 4, of the one that {@code key} names. Fails with {@code CURSOR_EXPIRED} below the floor and with {@code
      * INVALID_REQUEST} above the end.
      */
     void seek(SubscriptionKey key, long offset, Consumer<Result<Subscription>> callback);

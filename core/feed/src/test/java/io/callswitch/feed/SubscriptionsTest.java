@@ -3,6 +3,7 @@ package io.callswitch.feed;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.callswitch.feed.FeedListener.Cause;
+import io.callswitch.feed.proto.ConnectionStatus;
 import io.callswitch.feed.proto.FeedMessage;
 import io.callswitch.feed.proto.Filter;
 import io.callswitch.protocol.ClusterSetting;
@@ -13,6 +14,7 @@ import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -25,6 +27,29 @@ class SubscriptionsTest {
     @BeforeEach
     void limitSubscriptions() {
         cluster.view.setValue(ClusterSetting.MAX_SUBSCRIPTIONS, 3);
+    }
+
+    @Test
+    void seeksOnePartitionAndReportsAStallOnlyInFormat4() {
+        long epoch = learner.openConnection();
+        var partition =
+                new SubscriptionClient(cluster, learner.nodeId(), learner.key().withPartition(0));
+        var stalled = ConnectionStatus.newBuilder().setStalled(true).build();
+        Supplier<Subscription> reportStall = () -> cluster.awaitValue(
+                callback -> learner.getSubscriptions().reportConnection(learner.key(), epoch, stalled, callback));
+        assertThat(reportStall.get().holder().connection().getStatus().getStalled())
+                .isFalse();
+        assertThat(cluster.awaitResult(partition.seek(0)).toString()).contains("needs format 4");
+
+        cluster.getMachine(learner.nodeId())
+                .getProcess()
+                .getEnvironment()
+                .network()
+                .getFormats()
+                .raiseActiveFormat(4);
+
+        assertThat(reportStall.get().holder().connection().getStatus()).isEqualTo(stalled);
+        assertThat(cluster.awaitValue(partition.seek(0)).consumerEpoch()).isGreaterThan(epoch);
     }
 
     @Test

@@ -18,6 +18,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -70,6 +71,21 @@ final class BarrierScanner implements BacklogReader {
     /** Returns whether {@code gate} was the last one. */
     boolean removeGate(PartitionGate gate) {
         return gates.remove(gate) && gates.isEmpty();
+    }
+
+    /** Returns whether a seek has moved a partition back, to events whose dependencies this scanner has dropped. */
+    boolean isOutdatedBy(Subscription current) {
+        return IntStream.range(0, current.partitions().size())
+                .anyMatch(index -> current.partitions().get(index).ackedOffset()
+                        < subscription.partitions().get(index).ackedOffset());
+    }
+
+    /** Moves the gates to a new scanner. With no gate, this one stops reading. */
+    BarrierScanner createSuccessor(Subscription current) {
+        var successor = new BarrierScanner(loop, current);
+        successor.gates.addAll(gates);
+        gates.clear();
+        return successor;
     }
 
     void updateCursors(Subscription subscription) {

@@ -9,7 +9,7 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** One loop's {@link BarrierScanner}s. A seek closes all streams of its subscription, so no scanner sees a cursor move back. */
+/** One loop's {@link BarrierScanner}s. */
 public final class BarrierScanners {
     private final Map<SubscriptionKey, BarrierScanner> scanners = new LinkedHashMap<>();
     private @Nullable LiveJoins joins;
@@ -18,6 +18,10 @@ public final class BarrierScanners {
     public void updateCursors(DeliveryLoop loop, PartitionGate gate, Subscription subscription) {
         BarrierScanner scanner =
                 scanners.computeIfAbsent(gate.getSubscriptionKey(), _ -> new BarrierScanner(loop, subscription));
+        if (scanner.isOutdatedBy(subscription)) {
+            scanner = scanner.createSuccessor(subscription);
+            scanners.put(gate.getSubscriptionKey(), scanner);
+        }
         scanner.addGate(gate);
         scanner.updateCursors(subscription);
     }

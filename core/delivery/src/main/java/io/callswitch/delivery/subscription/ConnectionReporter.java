@@ -28,6 +28,9 @@ public final class ConnectionReporter {
     /** The consumers of this node's previous process have had its whole restart to reconnect elsewhere. */
     private static final long RESTART_GRACE_MICROS = 1_000_000;
 
+    /** A consumer is stalled after one to two of these intervals without progress. */
+    private static final long PROGRESS_INTERVAL_MICROS = 5_000_000;
+
     private static final Problem CONNECTION_ENDED = new Problem(
             ErrorCode.UNAVAILABLE, "The cluster ended this connection while its gateway did not respond. Reconnect.");
 
@@ -47,6 +50,12 @@ public final class ConnectionReporter {
         /** Null after a report with an unknown outcome. */
         @Nullable
         ConnectionStatus reportedStatus = sampledStatus;
+
+        /** The cursor at {@link #progressCheckMicros} if the consumer had an event after it, and otherwise -1. */
+        long backlogCursor = -1;
+
+        long progressCheckMicros;
+        boolean stalled;
 
         Connection(EventStream stream) {
             this.stream = stream;
@@ -146,6 +155,13 @@ public final class ConnectionReporter {
     private void reportStatus(SubscriptionKey key, long consumerEpoch, Connection connection) {
         ConnectionStatus previous = connection.sampledStatus;
         connection.sampledStatus = connection.stream.getStatus();
+        if (checkStall(key, connection)) {
+            // The barrier of a stalled partition is not what delays it, and would hide the cause in a cycle of waits.
+            connection.sampledStatus = connection.sampledStatus.toBuilder()
+                    .setStalled(true)
+                    .clearAwaitedPartition()
+                    .build();
+        }
         ConnectionStatus status =
                 previous.equals(ConnectionStatus.getDefaultInstance()) ? previous : connection.sampledStatus;
         if (!status.equals(connection.reportedStatus)) {
@@ -156,6 +172,18 @@ public final class ConnectionReporter {
                 }
             });
         }
+    }
+
+    /** Returns whether the consumer has had the event after its cursor for a whole interval. Keepalives are no progress. */
+    private boolean checkStall(SubscriptionKey key, Connection connection) {
+        long nowMicros = core.getMonotonicMicros();
+        if (connection.stalled || nowMicros - connection.progressCheckMicros >= PROGRESS_INTERVAL_MICROS) {
+            long cursor = Objects.requireNonNull(subscriptions.findLocal(key)).ackedOffset();
+            connection.stalled = cursor == connection.backlogCursor;
+            connection.backlogCursor = connection.hasBacklog(cursor) ? cursor : -1;
+            connection.progressCheckMicros = nowMicros;
+        }
+        return connection.stalled;
     }
 
     private void reportClosed(long consumerEpoch) {

@@ -56,14 +56,16 @@ public final class Standbys {
         return true;
     }
 
-    /** Runs {@code onReset} at each seek or deletion of the subscription of {@code key}, until {@code stream} ends. */
+    /** Runs {@code onReset} at each seek or deletion of the partition {@code key}, until {@code stream} ends. */
     public void watchCursorResets(EventStream stream, SubscriptionKey key, Runnable onReset) {
-        resetWatchers.put(stream, new ResetWatcher(key.withoutPartition(), onReset));
+        resetWatchers.put(stream, new ResetWatcher(key, onReset));
     }
 
     public void reportCursorReset(SubscriptionKey key) {
         for (ResetWatcher watcher : resetWatchers.values()) {
-            if (watcher.key().equals(key)) {
+            if (watcher.key().withoutPartition().equals(key.withoutPartition())
+                    && (key.partition() == SubscriptionKey.NO_PARTITION
+                            || key.partition() == Math.max(0, watcher.key().partition()))) {
                 watcher.onReset().run();
             }
         }

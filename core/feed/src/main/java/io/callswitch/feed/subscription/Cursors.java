@@ -9,16 +9,26 @@ import io.callswitch.protocol.ProblemException;
 final class Cursors {
     private Cursors() {}
 
-    static SubscriptionState.Builder seek(SubscriptionState current, long offset, long floorOffset, long endOffset) {
+    /** A forward seek of one partition skips events and repeats none, so it keeps the later ones that are acknowledged by call. */
+    static SubscriptionState.Builder seek(SubscriptionState current, Operation seek, long floorOffset, long endOffset) {
+        long offset = seek.getSeekOffset();
         requireReached(offset, endOffset);
         if (offset < floorOffset) {
             throw new ProblemException(
                     ErrorCode.CURSOR_EXPIRED, "Offset " + offset + " is below the retention floor " + floorOffset);
         }
-        return current.toBuilder()
-                .setAckedOffset(offset)
-                .clearUnmatchedEventCount()
-                .clearAckedOffsetsAboveCursor();
+        var changed = current.toBuilder().clearUnmatchedEventCount().clearAckedOffsetsAboveCursor();
+        long cursor = offset;
+        if (seek.hasPartition() && offset > current.getAckedOffset()) {
+            for (long ackedOffset : current.getAckedOffsetsAboveCursorList()) {
+                if (ackedOffset == cursor + 1) {
+                    cursor = ackedOffset;
+                } else if (ackedOffset > cursor) {
+                    changed.addAckedOffsetsAboveCursor(ackedOffset);
+                }
+            }
+        }
+        return changed.setAckedOffset(cursor);
     }
 
     static SubscriptionState.Builder acknowledge(

@@ -144,12 +144,11 @@ public final class SubscriptionTable {
                         case DELETE -> delete(key, current);
                         case SEEK_OFFSET ->
                             raiseEpoch(
-                                    key,
+                                    partitionKey,
                                     current,
                                     Cause.SEEK,
                                     partition -> Assignments.replaceInstance(
-                                            Cursors.seek(partition, operation.getSeekOffset(), floorOffset, endOffset),
-                                            ""));
+                                            Cursors.seek(partition, operation, floorOffset, endOffset), ""));
                         case CONNECT ->
                             raiseEpoch(
                                     partitionKey,
@@ -224,6 +223,9 @@ public final class SubscriptionTable {
         SubscriptionState subscription = changeConnections(
                 key, current, change.andThen(changed -> changed.setConsumerEpoch(lastConsumerEpoch + 1)));
         listener.onSuperseded(key, ++lastConsumerEpoch, cause);
+        if (cause == Cause.SEEK) {
+            listener.onPartitionChanged(key);
+        }
         return subscription;
     }
 

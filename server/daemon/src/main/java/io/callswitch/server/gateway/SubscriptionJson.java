@@ -40,7 +40,7 @@ final class SubscriptionJson {
         return new Partitioning(count.isInt() ? count.intValue() : 1, order.equals("causal"));
     }
 
-    /** Returns the key of the partition that an acknowledgment names, or {@code defaultKey} if it names none. */
+    /** Returns the key of the partition that an acknowledgment or a seek names, or {@code defaultKey} if it names none. */
     static SubscriptionKey parsePartitionKey(SubscriptionKey defaultKey, JsonNode body) {
         if (!body.hasNonNull("partition")) {
             return defaultKey;
@@ -124,12 +124,14 @@ final class SubscriptionJson {
         long lastAckMicros = 0;
         boolean connected = true;
         boolean blocked = false;
+        boolean stalled = false;
         for (Subscription partition : subscription.listPartitions()) {
             ConnectionState connection = partition.holder().connection();
             ackedAboveCursor += partition.ackedOffsetsAboveCursor().size();
             lastAckMicros = Math.max(lastAckMicros, partition.holder().lastAckMicros());
             connected &= connection != null;
             blocked |= connection != null && connection.getStatus().getSocketBlocked();
+            stalled |= connection != null && connection.getStatus().getStalled();
         }
         if (subscription.key().partition() != SubscriptionKey.NO_PARTITION) {
             generator.writeNumberProperty("partition", subscription.key().partition());
@@ -141,6 +143,7 @@ final class SubscriptionJson {
         generator.writeNumberProperty("lag_seconds", TimeUnit.MICROSECONDS.toMillis(subscription.lagMicros()) / 1000.0);
         generator.writeBooleanProperty("connected", connected);
         generator.writeBooleanProperty("blocked", blocked);
+        generator.writeBooleanProperty("stalled", stalled);
         if (lastAckMicros != 0) {
             generator.writeStringProperty(
                     "last_ack_time",

@@ -21,7 +21,8 @@ import tools.jackson.databind.JsonNode;
 /** Creates, reads, acknowledges, moves and deletes subscriptions. */
 record SubscriptionRoutes(Gateway gateway, CallHistory history, JsonArrayResponse.Factory responses) {
     private static final int MAX_PAGE_SIZE = 1000;
-    private static final List<String> SEEK_FIELDS = List.of("offset", "start", "time");
+    private static final List<String> POSITION_FIELDS = List.of("offset", "start", "time");
+    private static final List<String> SEEK_FIELDS = List.of("offset", "start", "time", "partition");
     private static final Pattern NAME_SYNTAX = Pattern.compile("[A-Za-z0-9_][A-Za-z0-9._:@~-]{0,127}");
 
     SubscriptionRoutes(Gateway gateway, CallHistory history) {
@@ -111,11 +112,12 @@ record SubscriptionRoutes(Gateway gateway, CallHistory history, JsonArrayRespons
     }
 
     private void seekSubscription(Exchange exchange) {
-        SubscriptionKey key = parseManagedKey(exchange);
+        SubscriptionKey subscriptionKey = parseManagedKey(exchange);
         exchange.startAudit();
         JsonNode body = exchange.readJsonObject();
         Inputs.requireObject("A seek", body, SEEK_FIELDS);
-        if (SEEK_FIELDS.stream().filter(body::hasNonNull).count() != 1) {
+        SubscriptionKey key = SubscriptionJson.parsePartitionKey(subscriptionKey, body);
+        if (POSITION_FIELDS.stream().filter(body::hasNonNull).count() != 1) {
             throw Inputs.createInvalidRequest("A seek must have exactly one of \"offset\", \"start\" and \"time\".");
         }
         if (body.hasNonNull("start")) {

@@ -7,6 +7,7 @@ import io.callswitch.client.Subscriptions;
 import io.callswitch.client.model.CallswitchException;
 import io.callswitch.client.transport.Paths;
 import io.netty.handler.codec.http.QueryStringEncoder;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -30,9 +31,9 @@ import tools.jackson.databind.node.ObjectNode;
 @Command(name = "subscription", description = "List, describe, seek and delete subscriptions.")
 public final class SubscriptionCommand {
     private static final List<String> STATE_HEADER =
-            List.of("LAG EVENTS", "LAG SECONDS", "CONNECTED", "GATEWAY", "BLOCKED", "LAST ACK");
+            List.of("LAG EVENTS", "LAG SECONDS", "CONNECTED", "GATEWAY", "BLOCKED", "STALLED", "LAST ACK");
     private static final List<String> STATE_FIELDS =
-            List.of("lag_events", "lag_seconds", "connected", "gateway", "blocked", "last_ack_time");
+            List.of("lag_events", "lag_seconds", "connected", "gateway", "blocked", "stalled", "last_ack_time");
 
     /** The subscription that a command addresses. */
     static final class Target {
@@ -139,11 +140,21 @@ public final class SubscriptionCommand {
                         : JsonNodeFactory.instance.arrayNode().add(((ObjectNode) result).put("partition", 0)));
     }
 
-    @Command(name = "seek", description = "Move the cursor of every partition, which ends their streams.")
-    void seekSubscription(@Mixin Target target, @ArgGroup(multiplicity = "1") Position position, @Mixin Output output) {
-        JsonNode result = target.sendRequest("POST", "/seek", position.body);
+    @Command(name = "seek", description = "Move the cursor of every partition, or of one, which ends their streams.")
+    void seekSubscription(
+            @Mixin Target target,
+            @ArgGroup(multiplicity = "1") Position position,
+            @Option(names = "--partition", paramLabel = "INDEX", description = "Move only this partition.") @Nullable
+                    Integer partition,
+            @Mixin Output output) {
+        Map<String, Object> body = new HashMap<>(position.body);
+        if (partition != null) {
+            body.put("partition", partition);
+        }
+        JsonNode result = target.sendRequest("POST", "/seek", body);
+        String subject = partition == null ? "Subscription " : "Partition " + partition + " of subscription ";
         output.printResult(
-                result, "Subscription " + target.name + " continues after offset " + result.path("acked_offset") + ".");
+                result, subject + target.name + " continues after offset " + result.path("acked_offset") + ".");
     }
 
     @Command(name = "delete", description = "Delete a subscription and end its streams.")
