@@ -247,9 +247,11 @@ class CommandLineTest {
         assertThat(runCommand("subscription", "seek", "bills", "--offset=" + offset, token)
                         .output())
                 .contains("after offset " + offset);
-        assertThat(runCommand("subscription", "seek", "bills", "--start=latest", "--partition=0", token).output())
+        assertThat(runCommand("subscription", "seek", "bills", "--start=latest", "--partition=0", token)
+                        .output())
                 .contains("Partition 0 of subscription bills");
-        assertThat(runCommand("subscription", "seek", "bills", "--start=latest", "--partition=1", token).errors())
+        assertThat(runCommand("subscription", "seek", "bills", "--start=latest", "--partition=1", token)
+                        .errors())
                 .contains("must be from 0 to 0");
         runJsonCommand("subscription", "delete", "bills", "--application=finance");
         assertThat(runCommand("subscription", "describe", "bills", token).errors())
