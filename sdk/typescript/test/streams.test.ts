@@ -152,7 +152,9 @@ for (const concurrency of [1, 4]) {
     let sentCount = 0;
     let connectionCount = 0;
     function* generateMessages() {
-      while (sentCount < eventCount) yield formatMessages(createEvent(++sentCount, "x".repeat(1000)));
+      // Events of other interactions would not wait for the blocked handler.
+      while (sentCount < eventCount)
+        yield formatMessages({ ...createEvent(++sentCount, "x".repeat(1000)), interaction_id: "i" });
       // The stream ends here, and the consumer then reconnects.
       connectionCount ||= requests.length;
     }
