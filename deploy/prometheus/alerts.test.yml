@@ -298,3 +298,24 @@ tests:
             exp_annotations:
               summary: failing cannot load its changed configuration or certificate.
               description: It keeps the previous one, but would fail to restart. Its log names the file and the cause.
+  - interval: 1m
+    input_series:
+      - {series: 'callswitch_site_down{job="callswitch", instance="a", site="east"}', values: 1x20}
+      - {series: 'callswitch_site_down{job="callswitch", instance="a", site="west"}', values: 0x20}
+      - {series: 'callswitch_site_loss_stops{job="callswitch", instance="a", site="west", part="feed"}', values: 1x20}
+      - {series: 'callswitch_site_loss_stops{job="callswitch", instance="a", site="east", part="feed"}', values: 0x20}
+    alert_rule_test:
+      - alertname: CallswitchSiteDown
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: {severity: critical, site: east}
+            exp_annotations:
+              summary: Site east is unreachable.
+              description: Restore the site or its links. Until then, the loss of one more node can stop calls.
+      - alertname: CallswitchSiteRequired
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: {severity: warning, site: west, part: feed}
+            exp_annotations:
+              summary: The loss of site west would stop the feed.
+              description: Start the nodes that are down, or give each of three sites a switch node and a sequencer, and two a gateway.

@@ -29,6 +29,20 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} does not answer."
           description: Restart or replace the node.
+      - alert: CallswitchSiteDown
+        expr: avg by (site) (callswitch_site_down) > 0.5
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "Site {{ $labels.site }} is unreachable."
+          description: Restore the site or its links. Until then, the loss of one more node can stop calls.
+      - alert: CallswitchSiteRequired
+        expr: max by (site, part) (callswitch_site_loss_stops) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "The loss of site {{ $labels.site }} would stop the {{ $labels.part }}."
+          description: Start the nodes that are down, or give each of three sites a switch node and a sequencer, and two a gateway.
       - alert: CallswitchNodeNotReady
         expr: callswitch_node_ready == 0
         for: 10m

@@ -396,6 +396,14 @@ test("tokens, tickets and membership changes are as documented", async (context)
   await http.sendRequest("removeNode", { parameters });
   await http.sendRequest("drainNode", { parameters: { node_id: "switch-1" } });
   await http.sendRequest("undrainNode", { parameters: { node_id: "switch-1" } });
+  await http.sendRequest("assignSites", { body: { sites: [{ name: "east 1", nodes: ["switch-1"] }] } });
+  await http.sendRequest("drainSite", { parameters: { site: "east 1" } });
+  const { sites } = await http.sendRequest<api.ClusterStatus>("getCluster");
+  assert.deepEqual(
+    sites?.map((site) => [site.name, site.status]),
+    [["east 1", "drained"]],
+  );
+  await http.sendRequest("undrainSite", { parameters: { site: "east 1" } });
 });
 
 test("a call with no majority is offline, as documented", async () => {

@@ -4,6 +4,7 @@ import { createElement, updateChildren } from "./dom.js";
 import { formatCount } from "./format.js";
 import { estimateQuantileMs, parseMetrics } from "./metrics.js";
 import { NodeTable } from "./node-table.js";
+import { renderSites } from "./site-table.js";
 import { TimeChart } from "./time-chart.js";
 
 /** @typedef {{timeMs: number, metrics: import("./metrics.js").Metrics}} Scrape */
@@ -32,7 +33,12 @@ export function createClusterView() {
     /** @type {ClusterStatus} */
     const status = await sendRequest("GET", "/v1/cluster");
     const warnings = status.warnings.map((text) => createElement("p", { class: "notice warning" }, text));
-    updateChildren(summary, renderFigures(status, await countOfflineCalls(status)), ...warnings);
+    updateChildren(
+      summary,
+      renderFigures(status, await countOfflineCalls(status)),
+      ...warnings,
+      ...renderSites(status),
+    );
     nodeTable.showStatus(status);
   }
 

@@ -11,6 +11,7 @@ const STATUS_CLASSES = {
   current: "healthy",
   catching_up: "warning",
   draining: "warning",
+  partial: "warning",
   removing: "warning",
   lagging: "warning",
   blocked: "warning",
@@ -19,6 +20,7 @@ const STATUS_CLASSES = {
   offline: "critical",
   incompatible: "critical",
   unreachable: "critical",
+  down: "critical",
   lost: "critical",
   expired: "critical",
 };

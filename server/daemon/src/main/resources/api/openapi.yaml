@@ -338,12 +338,52 @@ paths:
           description: The status as this node sees it.
           content: {application/json: {schema: {$ref: '#/components/schemas/ClusterStatus'}}}
         default: {$ref: '#/components/responses/Problem'}
+  /v1/sites:
+    post:
+      operationId: assignSites
+      summary: Assign nodes to sites
+      tags: [administration]
+      security: [{token: [admin]}]
+      parameters:
+        - $ref: '#/components/parameters/expected_version'
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: '#/components/schemas/SiteAssignments'}}}
+      responses:
+        '200': {$ref: '#/components/responses/SiteResult'}
+        default: {$ref: '#/components/responses/Problem'}
+  /v1/sites/{site}/drain:
+    parameters:
+      - $ref: '#/components/parameters/site'
+    post:
+      operationId: drainSite
+      summary: Drain all nodes of a site, and wait until they are safe to stop
+      tags: [administration]
+      security: [{token: [admin]}]
+      parameters:
+        - $ref: '#/components/parameters/expected_version'
+      responses:
+        '200': {$ref: '#/components/responses/SiteResult'}
+        default: {$ref: '#/components/responses/Problem'}
+  /v1/sites/{site}/undrain:
+    parameters:
+      - $ref: '#/components/parameters/site'
+    post:
+      operationId: undrainSite
+      summary: Return all nodes of a site to service
+      tags: [administration]
+      security: [{token: [admin]}]
+      parameters:
+        - $ref: '#/components/parameters/expected_version'
+      responses:
+        '200': {$ref: '#/components/responses/SiteResult'}
+        default: {$ref: '#/components/responses/Problem'}
   /v1/nodes/{node_id}:
     parameters:
       - $ref: '#/components/parameters/node_id'
     put:
       operationId: putNode
-      summary: Add a node, or change its addresses
+      summary: Add a node, or change its addresses or site
       tags: [administration]
       security: [{token: [admin]}]
       parameters:
@@ -606,6 +646,9 @@ components:
     Subscription:
       description: The subscription.
       content: {application/json: {schema: {$ref: '#/components/schemas/Subscription'}}}
+    SiteResult:
+      description: The change is saved, or the drain is complete.
+      content: {application/json: {schema: {$ref: '#/components/schemas/SiteResult'}}}
     NodeResult:
       description: The change is complete.
       content: {application/json: {schema: {$ref: '#/components/schemas/NodeResult'}}}
@@ -630,6 +673,11 @@ components:
       schema: {type: string, pattern: '^[A-Za-z0-9_][A-Za-z0-9._:@~-]{0,127}$'}
     node_id:
       name: node_id
+      in: path
+      required: true
+      schema: {$ref: '#/components/schemas/Name'}
+    site:
+      name: site
       in: path
       required: true
       schema: {$ref: '#/components/schemas/Name'}

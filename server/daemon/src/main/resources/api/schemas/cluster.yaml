@@ -7,7 +7,9 @@ NodeDefinition:
     roles: {$ref: '#/components/schemas/NodeRoles'}
     url: {type: string}
     peer_address: {type: string}
-    site: {$ref: '#/components/schemas/Name'}
+    site:
+      description: The node's zone or region. By default a member keeps its site, and a new node is a site of its own.
+      type: string
     failure_domain: {type: string, deprecated: true, description: Another name for `site`.}
 ClusterNode:
   allOf:
@@ -26,12 +28,61 @@ ClusterNode:
         replica_count: {$ref: '#/components/schemas/Count'}
         consumer_count: {$ref: '#/components/schemas/Count'}
         feed_offset: {$ref: '#/components/schemas/Offset'}
+SiteStatus:
+  type: object
+  required: [name, status, voting_only, node_count, online_node_count, call_count, owned_shard_count, consumer_count, loss_stops]
+  properties:
+    name: {$ref: '#/components/schemas/Name'}
+    status: {type: string, enum: [online, partial, draining, drained, down]}
+    voting_only: {type: boolean}
+    node_count: {$ref: '#/components/schemas/Count'}
+    online_node_count: {$ref: '#/components/schemas/Count'}
+    call_count: {$ref: '#/components/schemas/Count'}
+    owned_shard_count: {$ref: '#/components/schemas/Count'}
+    consumer_count: {$ref: '#/components/schemas/Count'}
+    loss_stops:
+      description: What works now, and would stop at the loss of this site.
+      type: object
+      required: [shard_count, feed, controller, streams, cluster]
+      properties:
+        shard_count: {$ref: '#/components/schemas/Count'}
+        feed: {type: boolean}
+        controller: {type: boolean}
+        streams: {type: boolean, description: The site has all running gateways.}
+        cluster: {type: boolean, description: 'The other switch nodes are no majority, and would serve no call.'}
+SiteAssignments:
+  type: object
+  required: [sites]
+  properties:
+    sites:
+      type: array
+      minItems: 1
+      items:
+        type: object
+        required: [name]
+        properties:
+          name: {$ref: '#/components/schemas/Name'}
+          nodes:
+            description: The ids of the nodes that move to this site. Its other nodes stay.
+            type: array
+            minItems: 1
+            items: {$ref: '#/components/schemas/Name'}
+          voting_only: {type: boolean, description: Whether the site leads only while no other can. By default it is unchanged.}
+SiteResult:
+  type: object
+  required: [result]
+  properties:
+    result: {type: string, enum: [saved, drained, undrained]}
 ClusterStatus:
   type: object
   required: [cluster_id, nodes, shard_count, offline_shard_count, controller_leader, feed_leader, feed_offset, warnings]
   properties:
     cluster_id: {$ref: '#/components/schemas/Name'}
     nodes: {type: array, items: {$ref: '#/components/schemas/ClusterNode'}}
+    sites:
+      description: The sites that an operator has named.
+      type: array
+      items: {$ref: '#/components/schemas/SiteStatus'}
     shard_count: {$ref: '#/components/schemas/Count'}
     offline_shard_count: {$ref: '#/components/schemas/Count'}
     controller_leader: {type: [string, 'null']}

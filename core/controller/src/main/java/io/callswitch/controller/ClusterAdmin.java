@@ -75,19 +75,45 @@ public final class ClusterAdmin {
 
     /** Succeeds once the node leads no group, serves no stream and can stop while every group keeps its majority. */
     public void drainNode(String nodeId, Consumer<Result<Long>> callback) {
-        Completion completion = reports -> {
-            if (!Topologies.isDrained(replica.getTopology(), nodeId)) {
-                throw new ProblemException(
-                        ErrorCode.INVALID_STATE, "node " + nodeId + " was undrained before its drain finished");
-            }
-            String blocker = NodeReports.findStopBlocker(nodeId, replica.getTopology(), reports);
-            return blocker == null ? null : "node " + nodeId + " is marked drained but is not safe to stop: " + blocker;
-        };
-        evacuateNode(
-                nodeId,
+        evacuateNodes(
+                "node " + nodeId,
+                _ -> List.of(nodeId),
                 ErrorCode.INVALID_STATE,
                 topology -> TopologyChanges.setDrained(topology, nodeId, true),
-                completion,
+                reports -> findDrainBlocker(List.of(nodeId), reports),
+                callback);
+    }
+
+    /** Drains all nodes of {@code site} in one change, and succeeds once they can all stop. */
+    public void drainSite(String site, Consumer<Result<Long>> callback) {
+        Function<Topology, List<String>> selectNodeIds =
+                topology -> TopologyChanges.requireSite(topology, site).listNodeIds();
+        evacuateNodes(
+                "site " + site,
+                selectNodeIds,
+                ErrorCode.INVALID_STATE,
+                topology -> TopologyChanges.setSiteDrained(topology, site, true),
+                reports -> findDrainBlocker(selectNodeIds.apply(replica.getTopology()), reports),
+                callback);
+    }
+
+    public void undrainSite(String site, Consumer<Result<Long>> callback) {
+        changeTopology(
+                topology -> TopologyChanges.setSiteDrained(topology, site, false), Completion.IMMEDIATE, callback);
+    }
+
+    /** Succeeds once the change is saved. The replicas move afterwards. */
+    public void assignSites(List<SiteAssignment> assignments, Consumer<Result<Long>> callback) {
+        changeMembers(
+                "this assignment",
+                topology -> {
+                    if (!formats.canWriteFormat4()
+                            && assignments.stream().anyMatch(site -> Boolean.TRUE.equals(site.votingOnly()))) {
+                        throw new ProblemException(
+                                ErrorCode.INVALID_STATE, "voting_only needs format 4; finish the upgrade first");
+                    }
+                    return TopologyChanges.assignSites(topology, assignments);
+                },
                 callback);
     }
 
@@ -95,25 +121,17 @@ public final class ClusterAdmin {
         changeTopology(topology -> TopologyChanges.setDrained(topology, nodeId, false), Completion.IMMEDIATE, callback);
     }
 
-    /** Adds a node, or changes a member's addresses or failure domain. Replicas move to it once it is reachable. */
+    /** Adds a node, or changes a member's addresses or site. Replicas move to it once it is reachable. */
     public void putNode(ClusterNode node, Consumer<Result<Long>> callback) {
-        collector.collectReports(reports -> changeTopology(
+        changeMembers(
+                "adding node " + node.getId(),
                 topology -> {
                     Topology result = TopologyChanges.putNode(topology, node);
-                    if (Topologies.findMember(topology, node.getId()) == null) {
-                        result = TopologyChanges.setJoining(result, node.getId(), true);
-                    }
-                    if (SwitchMajority.isOnline(topology, reports::containsKey)
-                            && !SwitchMajority.isOnline(result, reports::containsKey)) {
-                        throw new ProblemException(
-                                ErrorCode.INVALID_STATE,
-                                "adding node " + node.getId()
-                                        + " would leave no majority of the switch nodes running; start the other nodes first");
-                    }
-                    return result;
+                    return Topologies.findMember(topology, node.getId()) == null
+                            ? TopologyChanges.setJoining(result, node.getId(), true)
+                            : result;
                 },
-                Completion.IMMEDIATE,
-                callback));
+                callback);
     }
 
     /** Succeeds once the node's replicas have moved and it is no longer a member. */
@@ -123,8 +141,9 @@ public final class ClusterAdmin {
                 ? null
                 : "the replicas of node " + nodeId + " are still moving";
         // The refusal is temporary, because a removal usually follows the start of a replacement.
-        evacuateNode(
-                nodeId,
+        evacuateNodes(
+                "node " + nodeId,
+                _ -> List.of(nodeId),
                 ErrorCode.UNAVAILABLE,
                 topology -> TopologyChanges.startRemoval(topology, nodeId),
                 completion,
@@ -174,8 +193,9 @@ public final class ClusterAdmin {
     }
 
     /** Refuses with {@code refusalCode} if {@code edit} would end the streams of the only gateway that serves, or take a shard offline. */
-    private void evacuateNode(
-            String nodeId,
+    private void evacuateNodes(
+            String subject,
+            Function<Topology, List<String>> selectNodeIds,
             ErrorCode refusalCode,
             UnaryOperator<Topology> edit,
             Completion completion,
@@ -183,27 +203,45 @@ public final class ClusterAdmin {
         collector.collectReports(reports -> changeTopology(
                 topology -> {
                     Topology result = edit.apply(topology);
-                    if (NodeReports.listServingGateways(topology, reports).equals(List.of(nodeId))) {
-                        throw new ProblemException(
-                                refusalCode,
-                                "node " + nodeId
-                                        + " is the only gateway that serves streams; start, undrain or add another first");
-                    }
-                    if (NodeReports.isLastServingVoter(nodeId, topology, reports)) {
-                        throw new ProblemException(
-                                refusalCode,
-                                "node " + nodeId
-                                        + " is the only running, undrained voter of a shard; start or undrain another switch node first");
-                    }
-                    if (NodeReports.isLastSwitchWithSpace(nodeId, topology, reports)) {
-                        throw new ProblemException(
-                                refusalCode,
-                                "node " + nodeId
-                                        + " is the only switch node with disk space for new calls; free space on another first");
+                    String reason = NodeReports.findEvacuationRefusal(selectNodeIds.apply(topology), topology, reports);
+                    if (reason != null) {
+                        throw new ProblemException(refusalCode, subject + " " + reason);
                     }
                     return result;
                 },
                 completion,
+                callback));
+    }
+
+    private @Nullable String findDrainBlocker(List<String> nodeIds, Map<String, NodeReport> reports) {
+        for (String nodeId : nodeIds) {
+            if (!Topologies.isDrained(replica.getTopology(), nodeId)) {
+                throw new ProblemException(
+                        ErrorCode.INVALID_STATE, "node " + nodeId + " was undrained before its drain finished");
+            }
+            String blocker = NodeReports.findStopBlocker(nodeId, replica.getTopology(), reports);
+            if (blocker != null) {
+                return "node " + nodeId + " is marked drained but is not safe to stop: " + blocker;
+            }
+        }
+        return null;
+    }
+
+    /** Refuses if {@code edit} would take the running nodes offline. */
+    private void changeMembers(String subject, UnaryOperator<Topology> edit, Consumer<Result<Long>> callback) {
+        collector.collectReports(reports -> changeTopology(
+                topology -> {
+                    Topology result = edit.apply(topology);
+                    if (SwitchMajority.isOnline(topology, reports::containsKey)
+                            && !SwitchMajority.isOnline(result, reports::containsKey)) {
+                        throw new ProblemException(
+                                ErrorCode.INVALID_STATE,
+                                subject
+                                        + " would leave no majority of the switch nodes running; start the other nodes first");
+                    }
+                    return result;
+                },
+                Completion.IMMEDIATE,
                 callback));
     }
 

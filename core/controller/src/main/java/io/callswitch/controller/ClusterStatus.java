@@ -18,11 +18,13 @@ import org.jspecify.annotations.Nullable;
 /**
  * The cluster as one node sees it.
  *
+ * @param sites those that an operator has named
  * @param offlineShardCount the shards that no reachable, online node owns
  * @param publicWarnings the part of {@code warnings} that cannot name an application or a subscription
  */
 public record ClusterStatus(
         List<NodeStatus> nodes,
+        List<SiteStatus> sites,
         int shardCount,
         int offlineShardCount,
         @Nullable String controllerLeaderId,
@@ -47,16 +49,20 @@ public record ClusterStatus(
                                 .flatMap(report -> report.getLedGroupIdsList().stream()))
                 .distinct()
                 .toList();
+        List<NodeStatus> nodes = topology.getMembersList().stream()
+                .map(member -> createNodeStatus(member, topology, reports, releases, activeFormat))
+                .toList();
+        List<SiteStatus> sites = SiteStatus.listSites(topology, nodes, reports);
         List<String> publicWarnings = Stream.of(
+                        sites.stream().flatMap(SiteStatus::listWarnings),
                         releases.listWarnings(activeFormat, topology).stream(),
                         describeUnfinishedDrains(topology, reports),
                         describeLeaderlessGroups(topology.getPlacementsCount() - leaders.size()))
                 .flatMap(warnings -> warnings)
                 .toList();
         return new ClusterStatus(
-                topology.getMembersList().stream()
-                        .map(member -> createNodeStatus(member, topology, reports, releases, activeFormat))
-                        .toList(),
+                nodes,
+                sites,
                 shardCount,
                 Math.min(
                         shardCount,

@@ -29,8 +29,6 @@ import java.util.List;
 public final class Controller implements ClusterView {
     static final Channel<ControllerMessage> CHANNEL = new Channel<>(Channel.Id.CONTROLLER, ControllerMessage.parser());
 
-    private static final long SITES_INTERVAL_MICROS = 1_000_000;
-
     private final Environment environment;
     private final Replication replication;
     private final ControllerSettings settings;
@@ -39,6 +37,7 @@ public final class Controller implements ClusterView {
     private final ChangeSubmitter submitter;
     private final ReportCollector collector;
     private final PeerAvailability peers;
+    private final SiteMonitor sites;
     private final HealthMonitor health;
     private final LocalAvailability local;
     private final MemberMonitor monitor;
@@ -49,7 +48,6 @@ public final class Controller implements ClusterView {
     private final TokenRegistry tokens = new TokenRegistry();
     private final List<Runnable> changeListeners = new ArrayList<>();
     private List<ClusterNode> nodes = List.of();
-    private volatile Sites sites = Sites.EMPTY;
     private int shardCount;
 
     public Controller(
@@ -76,11 +74,13 @@ public final class Controller implements ClusterView {
                 replication,
                 replica::getState,
                 queryFactory -> new ReportCollector(environment, replication, replica, settings, queryFactory));
+        sites = new SiteMonitor(environment, replication);
         health = new HealthMonitor(
                 environment,
                 storage,
                 settings.tickMicros(),
                 replication,
+                sites::getMaxRoundTripMicros,
                 (nodeId, probe) ->
                         sendMessage(nodeId, ControllerMessage.newBuilder().setHealthProbe(probe)));
         tokenLoader = new TokenLoader(
@@ -101,7 +101,7 @@ public final class Controller implements ClusterView {
                 tokens,
                 settings,
                 () -> changeListeners.forEach(Runnable::run));
-        monitor = new MemberMonitor(replication, replica, submitter, collector, settings, clusterSettings);
+        monitor = new MemberMonitor(replication, replica, submitter, collector, settings, clusterSettings, sites);
         activeFormat = new ActiveFormat(environment.network().getFormats(), replica, submitter, collector);
         admin = new ClusterAdmin(
                 environment, replica, submitter, collector, settings, this::getShardCount, ChangePrecondition.NONE);
@@ -129,7 +129,7 @@ public final class Controller implements ClusterView {
             }
         });
         environment.scheduler().scheduleRepeating(settings.tickMicros(), () -> runTick(activity));
-        environment.scheduler().scheduleRepeating(SITES_INTERVAL_MICROS, this::updateSites);
+        sites.start();
         environment
                 .metrics()
                 .registerGauge(
@@ -230,7 +230,7 @@ public final class Controller implements ClusterView {
 
     @Override
     public Sites getSites() {
-        return sites;
+        return sites.getSites();
     }
 
     @Override
@@ -300,6 +300,7 @@ public final class Controller implements ClusterView {
                 .putAllSuccessorIds(local.listRecentHandoffs())
                 .addAllReleases(ReportedReleases.encodeReleases(
                         environment.nodeId(), environment.network().getFormats()))
+                .addAllSiteDependencies(sites.listDependencies())
                 .addAllSettingSeeds(clusterSettings.encodeLocalSeeds())
                 .setCallCount(activity.getCallCount())
                 .setRecoveringShardCount(activity.getRecoveringShardCount())
@@ -334,15 +335,11 @@ public final class Controller implements ClusterView {
             }
         }
         nodes = topology.getMembersList().stream().map(Member::getNode).toList();
-        updateSites();
+        sites.setTopology(topology);
         connectPeers(topology);
         tokenLoader.updateRegistry(environment.scheduler().getMonotonicMicros(), isOnline());
         local.setTopology(topology);
         changeListeners.forEach(Runnable::run);
-    }
-
-    private void updateSites() {
-        sites = new Sites(environment.nodeId(), nodes, replication::getRoundTripMicros);
     }
 
     private void connectPeers(Topology topology) {

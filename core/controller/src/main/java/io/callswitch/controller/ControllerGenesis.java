@@ -42,6 +42,14 @@ public final class ControllerGenesis {
         return SettingsRegistry.mergeValues(storedValues, SettingsRegistry.encodeValues(overrides));
     }
 
+    /** Returns a sentence for each named site whose loss would stop a part of the cluster. */
+    public List<String> listSiteWarnings() {
+        return SiteMembers.listNamedSites(firstChange.getTopology()).stream()
+                .flatMap(site ->
+                        SiteLoss.predictLoss(firstChange.getTopology(), site).formatWarning(site.name()).stream())
+                .toList();
+    }
+
     /** Returns the first payload of the controller's log. */
     public ByteString getFirstPayload() {
         return firstChange.toByteString();

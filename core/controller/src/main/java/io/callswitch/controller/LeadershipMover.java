@@ -2,6 +2,7 @@ package io.callswitch.controller;
 
 import io.callswitch.controller.LeadershipPolicy.Decision;
 import io.callswitch.controller.LeadershipPolicy.Load;
+import io.callswitch.controller.LeadershipPolicy.Location;
 import io.callswitch.controller.LeadershipPolicy.Symptoms;
 import io.callswitch.controller.LeadershipPolicy.Voter;
 import io.callswitch.controller.health.HealthMonitor;
@@ -15,8 +16,10 @@ import io.callswitch.replication.Replication;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Gathers the inputs of the {@link LeadershipPolicy} for this node's groups, and carries out its decisions at a bounded rate. */
@@ -34,6 +37,7 @@ final class LeadershipMover {
     private final long reportTimeoutMicros;
     private final Map<Integer, List<String>> placedVoterIds = new HashMap<>();
     private final Map<Integer, Handoff> handoffs = new TreeMap<>();
+    private Set<String> votingOnlyIds = Set.of();
 
     /** The nodes as of the current pass, including the leaderships that it has assigned to them. */
     private final Map<String, Voter> votersById = new HashMap<>();
@@ -54,6 +58,10 @@ final class LeadershipMover {
     }
 
     void setTopology(Topology topology) {
+        votingOnlyIds = topology.getMembersList().stream()
+                .filter(member -> member.getNode().getVotingOnly())
+                .map(Topologies::getId)
+                .collect(Collectors.toSet());
         for (GroupPlacement placement : topology.getPlacementsList()) {
             placedVoterIds.put(placement.getGroupId(), List.copyOf(placement.getVoterIdsList()));
         }
@@ -104,6 +112,10 @@ final class LeadershipMover {
         }
     }
 
+    boolean isVotingOnly() {
+        return votingOnlyIds.contains(nodeId);
+    }
+
     /** Returns whether this node leads a group that another node could take over. */
     boolean hasTransferableLeadership() {
         return replication.getLogs().stream()
@@ -141,7 +153,7 @@ final class LeadershipMover {
                         member -> member.nodeId().equals(nodeId)
                                 || health.isReportedUnresponsive(member.nodeId(), leaderId))
                 .stream()
-                .map(voter -> new Voter(voter.nodeId(), voter.availability(), voter.stable(), new Load(0, 0, 0)))
+                .map(voter -> voter.withLoad(new Load(0, 0, 0)))
                 .toList();
         int voterCount =
                 (int) log.getMembers().stream().filter(MemberStatus::voter).count();
@@ -169,7 +181,12 @@ final class LeadershipMover {
     private Voter getVoter(String voterId) {
         return votersById.computeIfAbsent(
                 voterId,
-                _ -> new Voter(voterId, peers.getAvailability(voterId), peers.isStable(voterId), measureLoad(voterId)));
+                _ -> new Voter(
+                        voterId,
+                        peers.getAvailability(voterId),
+                        peers.isStable(voterId),
+                        measureLoad(voterId),
+                        new Location(votingOnlyIds.contains(voterId), health.getMaxRoundTripMicros(voterId))));
     }
 
     private Load measureLoad(String voterId) {
@@ -186,12 +203,6 @@ final class LeadershipMover {
 
     private void addLeadership(String voterId, int groupId) {
         Voter voter = getVoter(voterId);
-        votersById.put(
-                voterId,
-                new Voter(
-                        voterId,
-                        voter.availability(),
-                        voter.stable(),
-                        voter.load().addLeadership(groupId)));
+        votersById.put(voterId, voter.withLoad(voter.load().addLeadership(groupId)));
     }
 }

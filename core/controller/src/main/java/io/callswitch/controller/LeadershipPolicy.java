@@ -14,16 +14,19 @@ final class LeadershipPolicy {
     /** What a follower's replica costs, as a fraction of a leader's. */
     private static final double FOLLOWER_COST = 0.5;
 
+    /** Between the zones of one region, a smaller difference can be queueing, and is not worth a pause of all delivery. */
+    private static final long MIN_ROUND_TRIP_GAIN_MICROS = 5_000;
+
     private static final Decision STAY = new Decision(Reason.NONE, List.of());
 
     /** Why a leadership moves. */
     enum Reason {
         NONE,
-        /** The leader is drained or offline. */
+        /** The leader is drained, offline or voting-only. */
         NOT_SERVING,
         /** The leader is slow, or it leads the feed and most owners reach it only through relays. */
         DEGRADED,
-        /** The placement prefers another voter. */
+        /** The placement prefers another voter, or for the feed, the round trips do. */
         BALANCE
     }
 
@@ -44,8 +47,19 @@ final class LeadershipPolicy {
         }
     }
 
+    /** {@code maxRoundTripMicros} is the round trip to the node's most distant site, or 0 if that is unknown. */
+    record Location(boolean votingOnly, long maxRoundTripMicros) {}
+
     /** One voter. {@code stable} is true if its availability has not changed for the balance delay. */
-    record Voter(String nodeId, Availability availability, boolean stable, Load load) {
+    record Voter(String nodeId, Availability availability, boolean stable, Load load, Location location) {
+        Voter withLoad(Load newLoad) {
+            return new Voter(nodeId, availability, stable, newLoad, location);
+        }
+
+        boolean isVotingOnly() {
+            return location.votingOnly();
+        }
+
         Health getHealth() {
             return PeerAvailability.toHealth(availability);
         }
@@ -76,8 +90,13 @@ final class LeadershipPolicy {
         if (!leader.canServe(groupId)) {
             return createDecision(Reason.NOT_SERVING, successors.stream());
         }
+        if (leader.isVotingOnly()) {
+            // It had to win, because no other voter had every committed entry or could serve.
+            return createDecision(Reason.NOT_SERVING, successors.stream().filter(voter -> !voter.isVotingOnly()));
+        }
         Stream<Voter> fitSuccessors = successors.stream()
                 .filter(voter -> voter.availability().getReady()
+                        && !voter.isVotingOnly()
                         && voter.getHealth() != Health.DEGRADED
                         && voter.hasCapacity(groupId));
         if (groupId == Groups.FEED) {
@@ -97,7 +116,8 @@ final class LeadershipPolicy {
     static List<Voter> rankSuccessors(int groupId, String leaderId, List<Voter> voters) {
         return voters.stream()
                 .filter(voter -> !voter.nodeId().equals(leaderId) && voter.canServe(groupId))
-                .sorted(Comparator.<Voter, Boolean>comparing(voter -> voter.getHealth() == Health.DEGRADED)
+                .sorted(Comparator.comparing(Voter::isVotingOnly)
+                        .thenComparing(voter -> voter.getHealth() == Health.DEGRADED)
                         .thenComparing(voter -> !voter.hasCapacity(groupId))
                         .thenComparing(Voter::getHealth))
                 .toList();
@@ -112,9 +132,25 @@ final class LeadershipPolicy {
                     successors.filter(voter -> (voter.getHealth() == Health.HEALTHY || symptoms.ledFeedAtFullSpeed())
                             && !hasFarFewerLinks(voter, leader)));
         }
-        return symptoms.usesRelays()
-                ? createDecision(Reason.DEGRADED, successors.filter(voter -> hasFarFewerLinks(leader, voter)))
-                : STAY;
+        if (symptoms.usesRelays()) {
+            return createDecision(Reason.DEGRADED, successors.filter(voter -> hasFarFewerLinks(leader, voter)));
+        }
+        return createDecision(
+                Reason.BALANCE,
+                successors
+                        .filter(voter -> canTakeBack(Groups.FEED, voter, leader) && isMoreCentral(voter, leader))
+                        .sorted(Comparator.comparingLong(
+                                voter -> voter.location().maxRoundTripMicros())));
+    }
+
+    /** A voter that lacks links only seems central, because it leaves out the sites that it cannot reach. */
+    private static boolean isMoreCentral(Voter voter, Voter leader) {
+        long voterMicros = voter.location().maxRoundTripMicros();
+        long gainMicros = leader.location().maxRoundTripMicros() - voterMicros;
+        return voterMicros > 0
+                && gainMicros >= Math.max(MIN_ROUND_TRIP_GAIN_MICROS, voterMicros / 8)
+                && voter.availability().getLinkedSwitchCount()
+                        >= leader.availability().getLinkedSwitchCount();
     }
 
     private static boolean hasFarFewerLinks(Voter voter, Voter other) {
@@ -124,6 +160,7 @@ final class LeadershipPolicy {
 
     private static boolean canTakeBack(int groupId, Voter voter, Voter leader) {
         return voter.canServe(groupId)
+                && !voter.isVotingOnly()
                 && voter.availability().getReady()
                 && voter.stable()
                 && voter.getHealth() == Health.HEALTHY

@@ -168,15 +168,15 @@ final class LocalAvailability {
         boolean refusedStreams = refusingStreams;
         refusingStreams = availability.getDraining() || (avoidsWork && hasBetterGateways());
         peers.announceAvailability(availability, gatewayIds, nowMicros);
+        replication.setAvoidLeadership(avoidsWork || diskLow || mover.isVotingOnly());
         if (!availability.equals(previous) || refusingStreams != refusedStreams) {
-            replication.setAvoidLeadership(avoidsWork || diskLow);
             changeListener.run();
         }
         updateFeedTrial(nowMicros);
         mover.replaceUnresponsiveLeaders();
         boolean normal =
                 !avoidsWork && availability.getOnline() && availability.getReady() && relayStartMicros == nowMicros;
-        if (!skipsGroupScan || !normal) {
+        if (!skipsGroupScan || !normal || mover.isVotingOnly()) {
             boolean moving = reconciler.moveMembers();
             moving |= transferLeaderships(nowMicros);
             nextGroupScanMicros = nowMicros + (moving || !normal ? 0 : IDLE_SCAN_INTERVAL_TICKS * tickMicros);

@@ -25,6 +25,7 @@ final class MemberMonitor {
     private final ReportCollector collector;
     private final ControllerSettings settings;
     private final SettingsRegistry clusterSettings;
+    private final SiteMonitor sites;
     private final Map<String, Long> mismatchSinceMicros = new HashMap<>();
     private boolean collecting;
 
@@ -34,13 +35,15 @@ final class MemberMonitor {
             ChangeSubmitter submitter,
             ReportCollector collector,
             ControllerSettings settings,
-            SettingsRegistry clusterSettings) {
+            SettingsRegistry clusterSettings,
+            SiteMonitor sites) {
         this.replication = replication;
         this.replica = replica;
         this.submitter = submitter;
         this.collector = collector;
         this.settings = settings;
         this.clusterSettings = clusterSettings;
+        this.sites = sites;
     }
 
     /** A leader that is not {@code online} is on the minority side of a partition, and judges no other node. */
@@ -66,7 +69,8 @@ final class MemberMonitor {
     private void updateLostMark(Member member, long nowMicros) {
         String nodeId = Topologies.getId(member);
         boolean unreachable = !replication.isReachable(nodeId);
-        if (unreachable == member.getLost() || member.getRemoving()) {
+        // The other sites carry the load of one that is down, and must not also copy all of its replicas.
+        if (unreachable == member.getLost() || member.getRemoving() || (unreachable && sites.isInDownSite(member))) {
             mismatchSinceMicros.remove(nodeId);
             return;
         }

@@ -116,27 +116,33 @@ final class NodeReports {
                         : " while " + String.join(" or ", awaitedIds) + " is unreachable, drained or catching up");
     }
 
-    /** Returns whether the node is the only running, undrained voter of a shard. The placement may name voters that never ran. */
-    static boolean isLastServingVoter(String nodeId, Topology topology, Map<String, NodeReport> reports) {
-        return reports.values().stream()
+    /** Returns what only {@code nodeIds} can do, as the end of a sentence about them, or null if other nodes can do all their work. */
+    static @Nullable String findEvacuationRefusal(
+            List<String> nodeIds, Topology topology, Map<String, NodeReport> reports) {
+        Predicate<String> isServing = id -> reports.containsKey(id) && !Topologies.isDrained(topology, id);
+        Predicate<List<String>> needsNodes = servingIds -> !servingIds.isEmpty() && nodeIds.containsAll(servingIds);
+        String verb = nodeIds.size() == 1 ? "is" : "has";
+        if (needsNodes.test(listServingGateways(topology, reports))) {
+            return verb + " the only gateway that serves streams; start, undrain or add another first";
+        }
+        // The placement may name voters that never ran, so the reported ones count.
+        if (reports.values().stream()
                 .flatMap(report -> report.getShardVoterSetsList().stream())
-                .anyMatch(voters -> voters.getNodeIdsList().stream()
-                        .filter(id -> reports.containsKey(id) && !Topologies.isDrained(topology, id))
-                        .toList()
-                        .equals(List.of(nodeId)));
-    }
-
-    /** Returns whether other switch nodes are running and undrained, but only this one has disk space for new calls. */
-    static boolean isLastSwitchWithSpace(String nodeId, Topology topology, Map<String, NodeReport> reports) {
-        List<String> servingIds = Topologies.listIds(topology, Role.SWITCH).stream()
-                .filter(id -> reports.containsKey(id) && !Topologies.isDrained(topology, id))
+                .map(voters ->
+                        voters.getNodeIdsList().stream().filter(isServing).toList())
+                .anyMatch(needsNodes)) {
+            return verb + " the only running, undrained voter of a shard; start or undrain another switch node first";
+        }
+        List<String> switchIds = Topologies.listIds(topology, Role.SWITCH).stream()
+                .filter(isServing)
                 .toList();
-        return servingIds.size() > 1
-                && servingIds.stream()
-                        .filter(id -> !reports.getOrDefault(id, NodeReport.getDefaultInstance())
-                                .getShardDiskLow())
-                        .toList()
-                        .equals(List.of(nodeId));
+        List<String> idsWithSpace = switchIds.stream()
+                .filter(id -> !reports.getOrDefault(id, NodeReport.getDefaultInstance())
+                        .getShardDiskLow())
+                .toList();
+        return !nodeIds.containsAll(switchIds) && needsNodes.test(idsWithSpace)
+                ? verb + " the only switch node with disk space for new calls; free space on another first"
+                : null;
     }
 
     /** Returns the gateways that accept streams. */

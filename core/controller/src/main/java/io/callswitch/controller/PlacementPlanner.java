@@ -4,6 +4,7 @@ import io.callswitch.controller.proto.GroupPlacement;
 import io.callswitch.controller.proto.Member;
 import io.callswitch.controller.proto.Topology;
 import io.callswitch.protocol.Groups;
+import io.callswitch.protocol.Sites;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -12,15 +13,18 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Computes the voters of every group, moving few replicas. In descending priority, a placement has only usable nodes,
- * distinct failure domains, equal replica counts, and few distinct peers per node (copysets).
+ * distinct sites, distinct hosts, equal replica counts, and few distinct peers per node (copysets). A shard's first voter
+ * is its preferred leader, and that voter's site is the shard's home.
  */
 final class PlacementPlanner {
     private static final int REPLICA_COUNT = 3;
     private static final int LARGE_FEED_REPLICA_COUNT = 5;
+    private static final int SITE_WEIGHT = LARGE_FEED_REPLICA_COUNT + 1;
 
     private final Map<String, PlannedNode> nodes = new LinkedHashMap<>();
     private final List<PlannedGroup> groups = new ArrayList<>();
@@ -53,36 +57,62 @@ final class PlacementPlanner {
     }
 
     private void repairGroup(PlannedGroup group) {
-        long eligibleCount =
-                nodes.values().stream().filter(node -> node.canVoteIn(group)).count();
-        long voterCount = group.id == Groups.FEED && eligibleCount >= LARGE_FEED_REPLICA_COUNT
-                ? LARGE_FEED_REPLICA_COUNT
-                : Math.min(REPLICA_COUNT, eligibleCount);
+        int voterCount = selectVoterCount(group);
         for (PlannedNode voter : List.copyOf(group.voters)) {
             if (!voter.canVoteIn(group)) {
                 group.removeVoter(voter);
             }
         }
         while (group.voters.size() > voterCount) {
-            group.removeVoter(Collections.min(group.voters.reversed(), Comparator.comparing(PlannedNode::isUsable)));
+            group.removeVoter(Collections.min(
+                    group.voters.reversed(),
+                    Comparator.comparing(PlannedNode::isUsable)
+                            .thenComparingInt(voter -> -group.measureColocation(voter, voter))));
         }
         while (group.voters.size() < voterCount) {
             group.addVoter(Objects.requireNonNull(findCandidate(group, null)));
         }
+        replaceVoters(
+                group,
+                (voter, candidate) -> group.measureColocation(candidate, voter) < group.measureColocation(voter, voter)
+                        || (needsReplacement(group, voter)
+                                && group.countSameSite(candidate, voter) <= group.countSameSite(voter, voter)));
+        // Only a majority is worth two voters in one site. A lost voter that no node of a further site can replace
+        // stays placed.
+        replaceVoters(group, (voter, _) -> !voter.isUsable() && !group.hasUsableMajority());
+        if (!Groups.isShard(group.id)) {
+            group.voters.sort(Comparator.comparing(PlannedNode::isVotingOnly));
+        }
+    }
+
+    /** The feed has five voters unless that would put a majority in one site, and three would not. */
+    private int selectVoterCount(PlannedGroup group) {
+        Map<String, Integer> countsBySite = new HashMap<>();
+        nodes.values().stream()
+                .filter(node -> node.canVoteIn(group))
+                .forEach(node -> countsBySite.merge(node.site, 1, Integer::sum));
+        int maxCountPerSite = countsBySite.size() < REPLICA_COUNT ? Integer.MAX_VALUE : LARGE_FEED_REPLICA_COUNT / 2;
+        int eligibleCount = countsBySite.values().stream()
+                .mapToInt(count -> Math.min(count, maxCountPerSite))
+                .sum();
+        return group.id == Groups.FEED && eligibleCount >= LARGE_FEED_REPLICA_COUNT
+                ? LARGE_FEED_REPLICA_COUNT
+                : Math.min(REPLICA_COUNT, eligibleCount);
+    }
+
+    /** {@code shouldReplace} gets each voter and its best replacement, if that is usable. */
+    private void replaceVoters(PlannedGroup group, BiPredicate<PlannedNode, PlannedNode> shouldReplace) {
         for (PlannedNode voter : List.copyOf(group.voters.reversed())) {
             PlannedNode candidate = findCandidate(group, voter);
-            if (candidate != null && candidate.isUsable() && shouldReplace(group, voter, candidate)) {
+            if (candidate != null && candidate.isUsable() && shouldReplace.test(voter, candidate)) {
                 group.removeVoter(voter);
                 group.addVoter(candidate);
             }
         }
     }
 
-    private static boolean shouldReplace(PlannedGroup group, PlannedNode voter, PlannedNode candidate) {
-        long usableCount = group.voters.stream().filter(PlannedNode::isUsable).count();
-        return voter.member.getLost()
-                || (!voter.isUsable() && usableCount < Topologies.getMajority(group.voters.size()))
-                || group.countSameDomain(candidate, voter) < group.countSameDomain(voter, voter);
+    private static boolean needsReplacement(PlannedGroup group, PlannedNode voter) {
+        return voter.member.getLost() || (!voter.isUsable() && !group.hasUsableMajority());
     }
 
     /** Returns the best node to join {@code group}, instead of {@code replaced} if that is given. */
@@ -90,7 +120,7 @@ final class PlacementPlanner {
         return nodes.values().stream()
                 .filter(node -> node.canVoteIn(group) && !group.voters.contains(node))
                 .min(Comparator.<PlannedNode, Boolean>comparing(node -> !node.isUsable())
-                        .thenComparingInt(node -> group.countSameDomain(node, replaced))
+                        .thenComparingInt(node -> group.measureColocation(node, replaced))
                         .thenComparingInt(node -> node.shardCount)
                         .thenComparingInt(node -> group.countNewPeers(node, replaced)))
                 .orElse(null);
@@ -115,7 +145,7 @@ final class PlacementPlanner {
                 for (PlannedNode source : shard.voters) {
                     if (source.shardCount > target.shardCount + 1
                             && !shard.voters.contains(target)
-                            && shard.countSameDomain(target, source) <= shard.countSameDomain(source, source)) {
+                            && shard.measureColocation(target, source) <= shard.measureColocation(source, source)) {
                         moves.add(new Move(shard, source, target));
                     }
                 }
@@ -132,13 +162,17 @@ final class PlacementPlanner {
 
     /** Orders the voters so that nodes lead equally many shards, and a leader's shards have different successors. */
     private static void balanceLeaders(List<PlannedGroup> shards) {
-        shards.forEach(shard -> shard.voters.getFirst().leaderCount++);
+        for (PlannedGroup shard : shards) {
+            shard.voters.sort(Comparator.comparing(PlannedNode::isVotingOnly));
+            shard.voters.getFirst().leaderCount++;
+        }
         for (boolean changed = true; changed; ) {
             changed = false;
             for (PlannedGroup shard : shards) {
                 PlannedNode leader = shard.voters.getFirst();
-                PlannedNode leastLoaded =
-                        Collections.min(shard.voters, Comparator.comparingInt(node -> node.leaderCount));
+                PlannedNode leastLoaded = Collections.min(
+                        shard.voters,
+                        Comparator.comparing(PlannedNode::isVotingOnly).thenComparingInt(node -> node.leaderCount));
                 if (leader.leaderCount > leastLoaded.leaderCount + 1) {
                     leader.leaderCount--;
                     leastLoaded.leaderCount++;
@@ -152,6 +186,7 @@ final class PlacementPlanner {
             List<PlannedNode> followers = shard.voters.subList(1, shard.voters.size());
             followers.sort(Comparator.comparing(node -> node.id));
             Collections.rotate(followers, rotationByLeader.merge(shard.voters.getFirst().id, 1, Integer::sum));
+            followers.sort(Comparator.comparing(PlannedNode::isVotingOnly));
         }
     }
 
@@ -160,7 +195,8 @@ final class PlacementPlanner {
     private static final class PlannedNode {
         final Member member;
         final String id;
-        final String failureDomain;
+        final String site;
+        final String host;
         final Map<String, Integer> sharedShardCounts = new HashMap<>();
         int shardCount;
         int leaderCount;
@@ -168,8 +204,12 @@ final class PlacementPlanner {
         PlannedNode(Member member) {
             this.member = member;
             id = Topologies.getId(member);
-            failureDomain =
-                    member.getNode().getSite().isEmpty() ? id : member.getNode().getSite();
+            site = Sites.getSite(member.getNode());
+            host = member.getNode().getPeerAddress().replaceFirst(":[0-9]+$", "");
+        }
+
+        boolean isVotingOnly() {
+            return member.getNode().getVotingOnly();
         }
 
         boolean canVoteIn(PlannedGroup group) {
@@ -199,10 +239,23 @@ final class PlacementPlanner {
             updateCounts(node, -1);
         }
 
-        int countSameDomain(PlannedNode node, @Nullable PlannedNode excluded) {
-            return (int) voters.stream()
-                    .filter(voter -> !voter.equals(excluded) && voter.failureDomain.equals(node.failureDomain))
-                    .count();
+        boolean hasUsableMajority() {
+            return voters.stream().filter(PlannedNode::isUsable).count() >= Topologies.getMajority(voters.size());
+        }
+
+        int countSameSite(PlannedNode node, @Nullable PlannedNode excluded) {
+            return measureColocation(node, excluded) / SITE_WEIGHT;
+        }
+
+        /** Counts the voters but {@code excluded} that share the site of {@code node}, and with a lower weight, its host too. */
+        int measureColocation(PlannedNode node, @Nullable PlannedNode excluded) {
+            int colocation = 0;
+            for (PlannedNode voter : voters) {
+                if (!voter.equals(excluded) && voter.site.equals(node.site)) {
+                    colocation += SITE_WEIGHT + (voter.host.equals(node.host) ? 1 : 0);
+                }
+            }
+            return colocation;
         }
 
         int countNewPeers(PlannedNode node, @Nullable PlannedNode excluded) {

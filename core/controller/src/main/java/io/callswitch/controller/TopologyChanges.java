@@ -6,10 +6,14 @@ import io.callswitch.controller.proto.Topology;
 import io.callswitch.protocol.ErrorCode;
 import io.callswitch.protocol.Groups;
 import io.callswitch.protocol.ProblemException;
+import io.callswitch.protocol.Sites;
 import io.callswitch.protocol.proto.ClusterNode;
 import io.callswitch.protocol.proto.Role;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Set;
 
 /** Validates an operator's request and computes the resulting topology, or throws a {@link ProblemException}. */
@@ -30,8 +34,9 @@ final class TopologyChanges {
         return PlacementPlanner.planPlacements(topology.build());
     }
 
-    /** Adds a node, or changes the addresses or failure domain of a member. */
-    static Topology putNode(Topology topology, ClusterNode node) {
+    /** Adds a node, or changes the addresses or site of a member. A member keeps its site if {@code definition} has none. */
+    static Topology putNode(Topology topology, ClusterNode definition) {
+        ClusterNode node = completeSite(topology, definition);
         for (Member other : topology.getMembersList()) {
             if (!Topologies.getId(other).equals(node.getId())
                     && other.getNode().getPeerAddress().equals(node.getPeerAddress())) {
@@ -57,16 +62,58 @@ final class TopologyChanges {
     }
 
     static Topology setDrained(Topology topology, String nodeId, boolean drained) {
-        Member member = requireMember(topology, nodeId);
-        Topology result = replan(
-                topology,
-                member.toBuilder().setNode(member.getNode().toBuilder().setDrained(drained)));
-        for (GroupPlacement placement : result.getPlacementsList()) {
-            if (drained && placement.getVoterIdsList().contains(nodeId)) {
-                requireUndrainedMajority(result, placement, "draining node " + nodeId);
+        return setNodesDrained(topology, List.of(nodeId), drained, "node " + nodeId);
+    }
+
+    static Topology setSiteDrained(Topology topology, String site, boolean drained) {
+        return setNodesDrained(topology, requireSite(topology, site).listNodeIds(), drained, "site " + site);
+    }
+
+    /** Applies all {@code assignments} before it plans, so that no replica moves twice. */
+    static Topology assignSites(Topology topology, List<SiteAssignment> assignments) {
+        Map<String, Boolean> votingOnlyBySite = new HashMap<>();
+        SiteMembers.listSites(topology).forEach(site -> votingOnlyBySite.put(site.name(), site.isVotingOnly()));
+        Map<String, String> sitesByNodeId = new HashMap<>();
+        for (SiteAssignment assignment : assignments) {
+            for (String nodeId : assignment.nodeIds()) {
+                String previous =
+                        sitesByNodeId.put(Topologies.getId(requireMember(topology, nodeId)), assignment.name());
+                if (previous != null && !previous.equals(assignment.name())) {
+                    throw new ProblemException(
+                            ErrorCode.INVALID_REQUEST,
+                            "node %s is in both %s and %s".formatted(nodeId, previous, assignment.name()));
+                }
+            }
+            if (assignment.votingOnly() != null) {
+                votingOnlyBySite.put(assignment.name(), assignment.votingOnly());
             }
         }
-        return result;
+        Topology.Builder result = topology.toBuilder();
+        for (Member.Builder member : result.getMembersBuilderList()) {
+            String site = sitesByNodeId.getOrDefault(member.getNode().getId(), Sites.getSite(member.getNode()));
+            member.getNodeBuilder().setSite(site).setVotingOnly(votingOnlyBySite.getOrDefault(site, false));
+        }
+        Topology assigned = result.build();
+        assignments.forEach(assignment -> requireSite(assigned, assignment.name()));
+        if (assigned.getMembersList().stream()
+                .allMatch(member -> !Topologies.hasRole(member, Role.SWITCH)
+                        || member.getNode().getVotingOnly())) {
+            throw createConflict("every switch node would be voting-only; at least one site must lead");
+        }
+        return PlacementPlanner.planPlacements(assigned);
+    }
+
+    static SiteMembers requireSite(Topology topology, String name) {
+        List<SiteMembers> sites = SiteMembers.listSites(topology);
+        return sites.stream()
+                .filter(site -> site.name().equals(name))
+                .findFirst()
+                .orElseThrow(() -> new ProblemException(
+                        ErrorCode.NOT_FOUND,
+                        "the cluster has no site %s; its sites are %s"
+                                .formatted(
+                                        name,
+                                        sites.stream().map(SiteMembers::name).toList())));
     }
 
     static Topology setLost(Topology topology, String nodeId, boolean lost) {
@@ -101,6 +148,31 @@ final class TopologyChanges {
 
     static Topology finishRemoval(Topology topology, String nodeId) {
         return requireMember(topology, nodeId).getRemoving() ? Topologies.removeMember(topology, nodeId) : topology;
+    }
+
+    private static Topology setNodesDrained(Topology topology, List<String> nodeIds, boolean drained, String subject) {
+        Topology result = topology;
+        for (String nodeId : nodeIds) {
+            Member.Builder member = requireMember(topology, nodeId).toBuilder();
+            member.getNodeBuilder().setDrained(drained);
+            result = Topologies.putMember(result, member.build());
+        }
+        result = PlacementPlanner.planPlacements(result);
+        for (GroupPlacement placement : result.getPlacementsList()) {
+            if (drained && !Collections.disjoint(placement.getVoterIdsList(), nodeIds)) {
+                requireUndrainedMajority(result, placement, "draining " + subject);
+            }
+        }
+        return result;
+    }
+
+    /** A node is voting-only if the other nodes of its site are. */
+    private static ClusterNode completeSite(Topology topology, ClusterNode node) {
+        Member existing = Topologies.findMember(topology, node.getId());
+        String site = Sites.getSite(node.getSite().isEmpty() && existing != null ? existing.getNode() : node);
+        boolean votingOnly = SiteMembers.listSites(topology).stream()
+                .anyMatch(other -> other.name().equals(site) && other.isVotingOnly());
+        return node.toBuilder().setSite(site).setVotingOnly(votingOnly).build();
     }
 
     private static void requireUndrainedMajority(Topology topology, GroupPlacement placement, String operation) {

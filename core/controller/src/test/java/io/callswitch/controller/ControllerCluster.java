@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.callswitch.protocol.ClusterSetting;
 import io.callswitch.protocol.ClusterSettings;
 import io.callswitch.protocol.Groups;
+import io.callswitch.protocol.proto.ClusterNode;
 import io.callswitch.protocol.proto.Scope;
 import io.callswitch.protocol.proto.TokenRecord;
 import io.callswitch.replication.GroupGenesis;
@@ -43,11 +44,16 @@ final class ControllerCluster {
     }
 
     ControllerCluster(int nodeCount, int startedNodeCount) {
-        var nodes = IntStream.rangeClosed(1, nodeCount)
-                .mapToObj(number -> PlacementPlannerTest.createNode(number, number))
-                .toList();
+        this(
+                IntStream.rangeClosed(1, nodeCount)
+                        .mapToObj(number -> PlacementPlannerTest.createNode(number, number))
+                        .toList(),
+                startedNodeCount);
+    }
+
+    ControllerCluster(List<ClusterNode> nodes, int startedNodeCount) {
         var genesis = new ControllerGenesis(nodes, SHARD_COUNT, List.of(ADMIN_TOKEN));
-        for (int number = 1; number <= nodeCount; number++) {
+        for (int number = 1; number <= nodes.size(); number++) {
             writeGenesis(genesis, number);
             if (number <= startedNodeCount) {
                 startNode(number);

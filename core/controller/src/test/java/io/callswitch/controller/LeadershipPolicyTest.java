@@ -3,6 +3,7 @@ package io.callswitch.controller;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.callswitch.controller.LeadershipPolicy.Load;
+import io.callswitch.controller.LeadershipPolicy.Location;
 import io.callswitch.controller.LeadershipPolicy.Symptoms;
 import io.callswitch.controller.LeadershipPolicy.Voter;
 import io.callswitch.controller.proto.Availability;
@@ -107,6 +108,7 @@ class LeadershipPolicyTest {
     }
 
     private static Voter createVoter(String nodeId, Availability availability, double utilization) {
-        return new Voter(nodeId, availability, /* stable= */ true, new Load(utilization, 64, 192));
+        return new Voter(
+                nodeId, availability, /* stable= */ true, new Load(utilization, 64, 192), new Location(false, 0));
     }
 }

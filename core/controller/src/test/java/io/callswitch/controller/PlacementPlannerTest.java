@@ -10,6 +10,7 @@ import io.callswitch.protocol.proto.Role;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -88,6 +89,78 @@ class PlacementPlannerTest {
                 .isTrue();
     }
 
+    @ParameterizedTest
+    @CsvSource({"'a,a,b,b,c,c', 5", "'a,a,a,a,a,b,c', 3", "'a,a,a,b,b,b,b,c', 5"})
+    void leavesEveryGroupAMajorityWithoutAnyOneSite(String sites, int feedVoterCount) {
+        List<ClusterNode> nodes = createNodes(sites.split(",", -1));
+        Topology topology = TopologyChanges.createTopology(nodes, 192);
+
+        assertThat(new ControllerGenesis(nodes, 192, List.of()).listSiteWarnings())
+                .isEmpty();
+        assertThat(topology.getPlacementsList())
+                .filteredOn(placement -> placement.getGroupId() == Groups.FEED)
+                .allMatch(placement -> placement.getVoterIdsCount() == feedVoterCount);
+    }
+
+    @Test
+    void warnsOfBothOfTwoSites() {
+        assertThat(new ControllerGenesis(createNodes("a", "a", "b", "b"), 192, List.of()).listSiteWarnings())
+                .satisfiesExactly(
+                        warning -> assertThat(warning).contains("site a would stop the whole cluster, 96 shards"),
+                        warning -> assertThat(warning).contains("site b would stop 96 shards"));
+    }
+
+    @Test
+    void separatesHostsWithinOneSite() {
+        List<ClusterNode> nodes = createNodes("a", "a", "a", "a", "a", "a").stream()
+                .map(node -> node.toBuilder()
+                        .setPeerAddress("host-" + (node.getId().charAt(7) - '1') / 2 + ":"
+                                + node.getId().charAt(7))
+                        .build())
+                .toList();
+
+        assertThat(getShardVoters(TopologyChanges.createTopology(nodes, 24)))
+                .allSatisfy(voters ->
+                        assertThat(voters).map(id -> (id.charAt(7) - '1') / 2).doesNotHaveDuplicates());
+    }
+
+    @Test
+    void prefersNoLeaderInAVotingOnlySiteAndMarksItsNewNodes() {
+        Topology topology = TopologyChanges.assignSites(
+                TopologyChanges.createTopology(createNodes("c", "a", "a", "b", "b"), 192),
+                List.of(new SiteAssignment("c", List.of(), true)));
+        topology = TopologyChanges.putNode(
+                topology, createNode(6, 6).toBuilder().setSite("c").build());
+
+        assertThat(getShardVoters(topology))
+                .allSatisfy(voters -> assertThat(voters.getLast()).isIn("switch-1", "switch-6"));
+        assertThat(getSpread(getShardVoters(topology).stream().map(List::getFirst)))
+                .isLessThanOrEqualTo(2);
+    }
+
+    @Test
+    void countsAnEvenlySplitSiteForNeitherSide() {
+        Topology topology = TopologyChanges.createTopology(createNodes("a", "a", "b", "b", "c", "c"), 1);
+
+        assertThat(SwitchMajority.isOnline(
+                        topology, id -> !Set.of("switch-1", "switch-3").contains(id)))
+                .isTrue();
+        for (int mask = 0; mask < 64; mask++) {
+            int side = mask;
+            Predicate<String> isOnSide = id -> (side >> (id.charAt(7) - '1') & 1) == 1;
+            assertThat(SwitchMajority.isOnline(topology, isOnSide))
+                    .isNotEqualTo(SwitchMajority.isOnline(topology, isOnSide.negate()));
+        }
+    }
+
+    static List<ClusterNode> createNodes(String... sites) {
+        return IntStream.range(0, sites.length)
+                .mapToObj(index -> createNode(index + 1, 0).toBuilder()
+                        .setSite(sites[index])
+                        .build())
+                .toList();
+    }
+
     private static long getSpread(Stream<String> nodeIds) {
         var counts = nodeIds.collect(Collectors.groupingBy(id -> id, Collectors.counting()))
                 .values();
@@ -113,7 +186,7 @@ class PlacementPlannerTest {
         return ClusterNode.newBuilder()
                 .setId("switch-" + number)
                 .setPeerAddress("host-" + number + ":1")
-                .setSite("rack-" + domain)
+                .setSite("host-" + domain)
                 .addRoles(Role.SWITCH)
                 .addRoles(Role.SEQUENCER)
                 .build();

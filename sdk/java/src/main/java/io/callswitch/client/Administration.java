@@ -41,6 +41,21 @@ public final class Administration {
         return sendChange(settings.policy(), formatNodePath(nodeId) + "/undrain");
     }
 
+    /** Completes once all nodes of the site are safe to stop. */
+    public CompletableFuture<JsonNode> drainSite(String site) {
+        return sendChange(
+                settings.policy().withExpectedDuration(DRAIN_DURATION), Paths.formatResource("sites", site) + "/drain");
+    }
+
+    public CompletableFuture<JsonNode> undrainSite(String site) {
+        return sendChange(settings.policy(), Paths.formatResource("sites", site) + "/undrain");
+    }
+
+    /** Changes sites in one step. Each of {@code sites} is an element of the array in the body of {@code POST /v1/sites}. */
+    public CompletableFuture<JsonNode> assignSites(List<?> sites) {
+        return sendChange(query -> client.sendRequest("POST", "/v1/sites" + query, Map.of("sites", sites)));
+    }
+
     /** Adds a node. {@code description} is the body of {@code PUT /v1/nodes/{id}}. */
     public CompletableFuture<JsonNode> addNode(String nodeId, Map<String, ?> description) {
         return sendChange(query -> client.sendRequest("PUT", formatNodePath(nodeId) + query, description));

@@ -17,6 +17,7 @@ import io.callswitch.cli.cluster.RecoverCommand;
 import io.callswitch.cli.cluster.RemoveNodeCommand;
 import io.callswitch.cli.cluster.RenewCertificatesCommand;
 import io.callswitch.cli.cluster.RestoreCommand;
+import io.callswitch.cli.cluster.SetSitesCommand;
 import io.callswitch.cli.cluster.StatusCommand;
 import io.callswitch.cli.cluster.TokenCommand;
 import io.callswitch.cli.cluster.UndrainCommand;
@@ -57,6 +58,7 @@ import picocli.CommandLine.Command;
             ConfigCommand.class,
             DrainCommand.class,
             UndrainCommand.class,
+            SetSitesCommand.class,
             AddNodeCommand.class,
             RemoveNodeCommand.class,
             AddTrunkCommand.class,

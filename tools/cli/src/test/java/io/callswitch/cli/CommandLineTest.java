@@ -27,6 +27,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -174,6 +175,38 @@ class CommandLineTest {
         runJsonCommand("undrain", "switch-2");
         await().atMost(TIMEOUT)
                 .until(() -> getNodeStatus("switch-2").get("owned_shard_count").asInt() > 0);
+    }
+
+    @Test
+    void initSaysWhatItAssumesAndWhichSiteIsRequired(@TempDir Path directory) {
+        String[] arguments = {"init", "--allow-plaintext", "--shards=6", "--switch-hosts=s1,s2,s3", "--gateway-hosts=g1"
+        };
+        Function<List<String>, CommandResult> runInit = options -> CommandResult.runWithoutCluster(Stream.of(
+                        List.of(arguments), options, List.of("--data-dir=" + directory.resolve("c" + options.size())))
+                .flatMap(List::stream)
+                .toArray(String[]::new));
+
+        assertThat(runInit.apply(List.of()).output()).contains("each host is assumed to fail alone");
+        assertThat(runInit.apply(List.of("--site=a=s1,g1", "--site=b = s2", "--site=c=s3", "--voting-only=c"))
+                        .output())
+                .contains("Site c: switch-3, sequencer-2", "The loss of site a would stop all event streams.")
+                .doesNotContain("site b would", "site c would");
+        assertThat(runInit.apply(List.of("--site=a=s1,b=s2")).errors()).contains("once for each site");
+        assertThat(runInit.apply(List.of("--site=a=s1,s2,s3", "--site=b=s1")).errors())
+                .contains("s1 in both a and b");
+    }
+
+    @Test
+    void assignsAndDrainsSite() {
+        runJsonCommand("set-sites", "--site", "east=switch-3");
+        runJsonCommand("drain", "--site", "east");
+        assertThat(runCommand("status").output()).containsPattern("east +drained +1 +0 +0 +0");
+        assertThat(runCommand("set-sites", "--voting-only", "north").errors()).contains("no site north");
+
+        runJsonCommand("undrain", "--site", "east");
+        runJsonCommand("set-sites", "--site", "switch-3=switch-3");
+        await().atMost(TIMEOUT)
+                .until(() -> getNodeStatus("switch-3").get("owned_shard_count").asInt() > 0);
     }
 
     @Test

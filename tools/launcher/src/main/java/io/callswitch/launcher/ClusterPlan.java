@@ -1,8 +1,12 @@
 package io.callswitch.launcher;
 
+import io.callswitch.controller.ControllerGenesis;
 import io.callswitch.launcher.NodeLayout.Location;
+import io.callswitch.protocol.proto.ClusterNode;
+import io.callswitch.server.config.NodeRole;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 
 /**
@@ -69,6 +73,29 @@ public record ClusterPlan(
                 listLocations(gatewayHosts, sitesByHost),
                 listLocations(sequencerHosts, sitesByHost),
                 basePort));
+    }
+
+    /** The nodes of {@code siteNames} hold replicas, but lead only while no other voter can. */
+    public ClusterPlan withVotingOnlySites(Set<String> siteNames) {
+        for (String site : siteNames) {
+            if (nodes.stream().noneMatch(node -> node.site().equals(site))) {
+                throw new LaunchException("The voting-only site " + site + " has no node.");
+            }
+        }
+        List<NodePlan> marked = nodes.stream()
+                .map(node -> node.withVotingOnly(siteNames.contains(node.site())))
+                .toList();
+        if (marked.stream().allMatch(node -> node.votingOnly() || !node.roles().contains(NodeRole.SWITCH))) {
+            throw new LaunchException("Every switch node would be voting-only. At least one site must lead.");
+        }
+        return new ClusterPlan(marked, shardCount, tls, settings, loopbackHeapScale);
+    }
+
+    /** Returns a sentence for each named site whose loss would stop a part of the cluster. */
+    public List<String> listSiteWarnings() {
+        List<ClusterNode> members =
+                nodes.stream().map(node -> node.toClusterNode(/* tls= */ false)).toList();
+        return new ControllerGenesis(members, shardCount, List.of()).listSiteWarnings();
     }
 
     public ClusterPlan withShardCount(int shardCount) {

@@ -12,8 +12,10 @@ import java.util.List;
  *
  * @param host the name or address at which clients and other nodes reach it
  * @param site the machine, rack, zone or region; a group's voters go to distinct ones
+ * @param votingOnly whether the node leads a group only while no other voter can
  */
-public record NodePlan(String id, List<NodeRole> roles, String host, int httpPort, int peerPort, String site) {
+public record NodePlan(
+        String id, List<NodeRole> roles, String host, int httpPort, int peerPort, String site, boolean votingOnly) {
     public NodePlan {
         if (!NodeConfig.isValidNodeId(id)) {
             throw new LaunchException("The node id \"" + id + "\" " + NodeConfig.NODE_ID_RULE + ".");
@@ -33,6 +35,10 @@ public record NodePlan(String id, List<NodeRole> roles, String host, int httpPor
         }
     }
 
+    public NodePlan(String id, List<NodeRole> roles, String host, int httpPort, int peerPort, String site) {
+        this(id, roles, host, httpPort, peerPort, site, /* votingOnly= */ false);
+    }
+
     HostPort getHttpAddress() {
         return new HostPort(host, httpPort);
     }
@@ -44,6 +50,10 @@ public record NodePlan(String id, List<NodeRole> roles, String host, int httpPor
     /** Returns the host, or the node's own id on a loopback address, where all nodes share one machine. */
     public static String getDefaultSite(String id, String host) {
         return isLoopbackHost(host) ? id : host;
+    }
+
+    NodePlan withVotingOnly(boolean newVotingOnly) {
+        return new NodePlan(id, roles, host, httpPort, peerPort, site, newVotingOnly);
     }
 
     /** Returns whether the site is an operator's name, and not the default. */
@@ -67,6 +77,7 @@ public record NodePlan(String id, List<NodeRole> roles, String host, int httpPor
                 .setPeerAddress(getPeerAddress().toString())
                 .setUrl((tls ? "https://" : "http://") + getHttpAddress())
                 .setSite(site)
+                .setVotingOnly(votingOnly)
                 .build();
     }
 }

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -42,6 +43,7 @@ public final class HealthMonitor {
     private final Storage storage;
     private final long tickMicros;
     private final Replication replication;
+    private final LongSupplier maxRoundTripMicros;
     private final BiConsumer<String, HealthProbe> probeSender;
     private final Map<String, Neighbor> neighbors = new LinkedHashMap<>();
     private final HealthTracker tracker = new HealthTracker();
@@ -78,12 +80,14 @@ public final class HealthMonitor {
             Storage storage,
             long tickMicros,
             Replication replication,
+            LongSupplier maxRoundTripMicros,
             BiConsumer<String, HealthProbe> probeSender) {
         this.nodeId = environment.nodeId();
         this.scheduler = environment.scheduler();
         this.storage = storage;
         this.tickMicros = tickMicros;
         this.replication = replication;
+        this.maxRoundTripMicros = maxRoundTripMicros;
         this.probeSender = probeSender;
         this.previousTickMicros = scheduler.getMonotonicMicros();
 
@@ -129,6 +133,15 @@ public final class HealthMonitor {
             return neighbor.getLatestProbe().getUtilization();
         }
         return otherId.equals(nodeId) ? coreUtilization.getFraction() : 0;
+    }
+
+    /** Returns the round trip from this node or a neighbor to its most distant site, or 0 if that is unknown. */
+    public long getMaxRoundTripMicros(String otherId) {
+        Neighbor neighbor = neighbors.get(otherId);
+        if (neighbor != null) {
+            return neighbor.getLatestProbe().getMaxRoundTripMicros();
+        }
+        return otherId.equals(nodeId) ? maxRoundTripMicros.getAsLong() : 0;
     }
 
     /** Returns the degraded neighbors that answer this node too late to hand off their leaderships themselves. */
@@ -261,6 +274,7 @@ public final class HealthMonitor {
                 .setMaxUtilization((float) getMaxUtilization())
                 .setAvoidsWork(getHealth() != Health.HEALTHY)
                 .setFeedOffset(feedOffset)
+                .setMaxRoundTripMicros(maxRoundTripMicros.getAsLong())
                 .addAllUnresponsiveIds(listUnresponsiveNeighbors())
                 .build();
         neighbors.forEach((id, neighbor) -> {

@@ -90,7 +90,7 @@ final class Leaderless implements Role {
             node.incrementCounter(Counter.SPLIT_VOTES);
             setTimer(getBackoffMicros());
         } else if (term == log.getTerm() && log.getVotedStorageId() == 0) {
-            setTimer(timing.campaignStepMicros());
+            setTimer(timing.campaignStepMicros() + getRoundTripMicros());
         }
     }
 
@@ -216,18 +216,35 @@ final class Leaderless implements Role {
     }
 
     private long getRankDelayMicros() {
-        int stepCount = node.health.avoidsLeadership() ? AVOIDANCE_STEPS : 0;
+        int rank = 0;
         for (GroupMember member : log.getMembers().getVoters()) {
             if (node.isLocal(member)) {
                 break;
             }
-            stepCount += node.isReachable(member) ? 1 : 0;
+            rank += node.isReachable(member) ? 1 : 0;
         }
-        return stepCount * timing.campaignStepMicros();
+        long roundTripMicros = getRoundTripMicros();
+        long avoidanceMicros = AVOIDANCE_STEPS * timing.campaignStepMicros() + roundTripMicros;
+        return rank * (timing.campaignStepMicros() + roundTripMicros)
+                + (node.health.avoidsLeadership() ? avoidanceMicros : 0);
+    }
+
+    /** Returns the longest round trip to a voter. Each delay includes it, so that one campaign's replies arrive before the next starts. */
+    private long getRoundTripMicros() {
+        long roundTripMicros = 0;
+        for (GroupMember member : log.getMembers().getVoters()) {
+            if (!node.isLocal(member) && node.isReachable(member)) {
+                roundTripMicros = Math.max(
+                        roundTripMicros,
+                        node.peers.getOrAddPeer(member.getNodeId()).getRoundTripMicros());
+            }
+        }
+        return Math.min(roundTripMicros, timing.getFailureMicros() / 2);
     }
 
     private long getBackoffMicros() {
         long backoffMicros = timing.campaignStepMicros() << Math.clamp(attemptCount, 1, MAX_BACKOFF_EXPONENT);
+        backoffMicros += getRoundTripMicros();
         return backoffMicros + node.scheduler.getRandom().nextLong(backoffMicros / 4 + 1) + getRankDelayMicros();
     }
 

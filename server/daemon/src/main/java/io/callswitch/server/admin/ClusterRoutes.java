@@ -25,6 +25,7 @@ public record ClusterRoutes(Scheduler core, ClusterAdmin admin, String clusterId
     private static final String NODE_ID = "node_id";
 
     public void register(Router router) {
+        new SiteRoutes(core, admin).register(router);
         // Any application may read the status, because SDKs find the other nodes in it.
         router.addAuthenticatedRoute(HttpMethod.GET, "/v1/cluster", this::readStatus);
         router.addRoute(
@@ -84,9 +85,8 @@ public record ClusterRoutes(Scheduler core, ClusterAdmin admin, String clusterId
         var fields = new RequestFields(
                 exchange.readJsonObject(), List.of("roles", "peer_address", "url", "site", "failure_domain"));
         String siteField = fields.hasField("site") ? "site" : "failure_domain";
-        String site = fields.hasField(siteField)
-                ? fields.requireString(siteField, Sites.NAME_PATTERN, Sites.NAME_RULE)
-                : nodeId;
+        String site =
+                fields.hasField(siteField) ? fields.requireString(siteField, Sites.NAME_PATTERN, Sites.NAME_RULE) : "";
         return ClusterNode.newBuilder()
                 .setId(nodeId)
                 .addAllRoles(NodeRole.toRoles(fields.requireEnums("roles", List.of(NodeRole.values()))))
@@ -109,6 +109,9 @@ public record ClusterRoutes(Scheduler core, ClusterAdmin admin, String clusterId
         generator.writeStringProperty("cluster_id", clusterId);
         generator.writeArrayPropertyStart("nodes");
         status.nodes().forEach(node -> writeNodeStatus(generator, node));
+        generator.writeEndArray();
+        generator.writeArrayPropertyStart("sites");
+        status.sites().forEach(site -> SiteRoutes.writeSiteStatus(generator, site));
         generator.writeEndArray();
         generator.writeNumberProperty("shard_count", status.shardCount());
         generator.writeNumberProperty("offline_shard_count", status.offlineShardCount());

@@ -4,6 +4,7 @@ import io.callswitch.protocol.ErrorCode;
 import io.callswitch.protocol.ProblemException;
 import io.callswitch.server.http.Json;
 import java.util.List;
+import java.util.function.Predicate;
 import tools.jackson.databind.JsonNode;
 
 /** Validates the fields of a request body. Every method throws a {@link ProblemException} that names the field. */
@@ -46,6 +47,15 @@ final class RequestFields {
             throw createProblem(name, "must be an integer from 1 to " + max);
         }
         return value.intValue();
+    }
+
+    /** Returns the elements of an array that is not empty. {@code elementRule} describes them to the client, in the plural. */
+    List<JsonNode> requireArray(String name, Predicate<JsonNode> isValid, String elementRule) {
+        JsonNode values = body.path(name);
+        if (!values.isArray() || values.isEmpty() || !values.valueStream().allMatch(isValid)) {
+            throw createProblem(name, "must be an array of one or more " + elementRule);
+        }
+        return values.valueStream().toList();
     }
 
     <E extends Enum<E>> List<E> requireEnums(String name, List<E> constants) {

@@ -13,10 +13,10 @@ import io.callswitch.server.config.NodeRole;
 import io.callswitch.transport.TlsFiles;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletionException;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
@@ -83,13 +83,10 @@ public final class AddNodeCommand implements Runnable {
         var directory = new ClusterDirectory(connection.getClusterFile().resolveSibling(""));
         ClusterFile cluster = connection.readCluster();
         int httpPort = port == null ? findFreePort(cluster) : port;
-        var plan = new NodePlan(
-                nodeId,
-                roles,
-                host,
-                httpPort,
-                httpPort + 1,
-                Objects.requireNonNullElse(site, NodePlan.getDefaultSite(nodeId, host)));
+        connection.excludeNode(nodeId);
+        connection.requireClusterFile();
+        var plan =
+                new NodePlan(nodeId, roles, host, httpPort, httpPort + 1, site == null ? selectSite() : site.strip());
         TlsFiles providedFiles = certificate == null ? null : certificate.toTlsFiles(cluster);
         // An earlier attempt may have written the directory and then failed to reach the cluster.
         Optional<ClusterFile.Node> listedNode = cluster.nodes().stream()
@@ -99,8 +96,6 @@ public final class AddNodeCommand implements Runnable {
         listedNode.ifPresent(this::requireSameOptions);
         ClusterFile.Node node =
                 listedNode.orElseGet(() -> ClusterInitializer.addNode(directory.root(), plan, providedFiles));
-        connection.excludeNode(nodeId);
-        connection.requireClusterFile();
         try (CallswitchClient client = connection.createClient()) {
             JsonNode result = client.getAdministration()
                     .addNode(
@@ -128,6 +123,40 @@ public final class AddNodeCommand implements Runnable {
             }
             throw exception;
         }
+    }
+
+    /** Returns the site of the node itself, or of its host. A further site would silently take a voter of many groups. */
+    private String selectSite() {
+        JsonNode cluster;
+        try (CallswitchClient client = connection.createClient()) {
+            cluster = client.getAdministration().getCluster().join();
+        }
+        List<String> siteNames = cluster.path("sites")
+                .valueStream()
+                .map(named -> named.path("name").asString())
+                .toList();
+        List<JsonNode> nodes = cluster.path("nodes").valueStream().toList();
+        List<String> ownSites =
+                listSites(nodes, node -> node.path("id").asString().equals(nodeId));
+        List<String> hostSites = ownSites.isEmpty()
+                ? listSites(nodes, node -> SetSitesCommand.getHost(node).equals(host))
+                : ownSites;
+        if (hostSites.size() == 1 && siteNames.containsAll(hostSites)) {
+            return hostSites.getFirst();
+        }
+        if (siteNames.containsAll(listSites(nodes, _ -> true))) {
+            throw new CommandException(
+                    "Give the site of %s with --site. The cluster has %s.".formatted(nodeId, siteNames));
+        }
+        return NodePlan.getDefaultSite(nodeId, host);
+    }
+
+    private static List<String> listSites(List<JsonNode> nodes, Predicate<JsonNode> filter) {
+        return nodes.stream()
+                .filter(filter)
+                .map(node -> node.path("site").asString(""))
+                .distinct()
+                .toList();
     }
 
     private void requireSameOptions(ClusterFile.Node listedNode) {

@@ -2,26 +2,27 @@ package io.callswitch.cli.cluster;
 
 import io.callswitch.cli.support.ConnectionOptions;
 import io.callswitch.cli.support.Output;
+import io.callswitch.client.Administration;
 import io.callswitch.client.CallswitchClient;
 import java.time.Duration;
+import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Parameters;
 import tools.jackson.databind.JsonNode;
 
-/** Drains a node. */
+/** Drains a node or a site. */
 @Command(
         name = "drain",
         description = {
-            "Move a node's calls and streams to other nodes, and wait until it is safe to stop.",
-            "The node stays drained, across restarts, until undrain."
+            "Move the calls and streams of a node or site to other nodes, and wait until it is safe to stop.",
+            "It stays drained, across restarts, until undrain."
         })
 public final class DrainCommand implements Runnable {
     /** Longer than a node's own wait, so that its explanation arrives. */
     private static final Duration TIMEOUT = Duration.ofSeconds(65);
 
-    @Parameters(paramLabel = "NODE", description = "The node's id.")
-    private String nodeId;
+    @ArgGroup(multiplicity = "1")
+    private DrainTarget target;
 
     @Mixin
     private ConnectionOptions connection;
@@ -32,9 +33,15 @@ public final class DrainCommand implements Runnable {
     @Override
     public void run() {
         try (CallswitchClient client = connection.createClient(TIMEOUT)) {
-            JsonNode result = output.waitWithProgress(
-                    client.getAdministration().drainNode(nodeId), () -> StatusCommand.describeNode(client, nodeId));
-            output.printResult(result, nodeId + " is drained and safe to stop.");
+            Administration administration = client.getAdministration();
+            String site = target.site;
+            JsonNode result = site == null
+                    ? output.waitWithProgress(
+                            administration.drainNode(target.nodeId),
+                            () -> StatusCommand.describeNode(client, target.nodeId))
+                    : output.waitWithProgress(
+                            administration.drainSite(site), () -> StatusCommand.describeSite(client, site));
+            output.printResult(result, target.getName() + " is drained and safe to stop.");
         }
     }
 }

@@ -3,6 +3,7 @@ package io.callswitch.cli.cluster;
 import io.callswitch.launcher.ClusterPlan;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Option;
 
@@ -39,13 +40,21 @@ final class HostOptions {
             description = "A zone or region and its hosts. Repeat it for each site. Default: each host is a site.")
     private List<String> sites = new ArrayList<>();
 
+    @Option(
+            names = "--voting-only",
+            paramLabel = "NAME",
+            showDefaultValue = Visibility.NEVER,
+            description = "A site that holds replicas, but leads only while no other can.")
+    private List<String> votingOnlySites = new ArrayList<>();
+
     ClusterPlan createPlan(int basePort) {
         return ClusterPlan.createForHosts(
-                stripAll(switchHosts),
-                stripAll(gatewayHosts),
-                stripAll(sequencerHosts),
-                basePort,
-                SiteOptions.parseSites(sites));
+                        stripAll(switchHosts),
+                        stripAll(gatewayHosts),
+                        stripAll(sequencerHosts),
+                        basePort,
+                        SiteOptions.parseSites(sites))
+                .withVotingOnlySites(Set.copyOf(votingOnlySites));
     }
 
     private static List<String> stripAll(List<String> hosts) {

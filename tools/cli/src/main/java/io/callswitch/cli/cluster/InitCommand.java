@@ -5,6 +5,8 @@ import io.callswitch.launcher.ClusterInitializer;
 import io.callswitch.launcher.ClusterPlan;
 import io.callswitch.launcher.NodePlan;
 import java.io.PrintWriter;
+import java.util.LinkedHashMap;
+import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -35,6 +37,7 @@ public final class InitCommand implements Runnable {
     }
 
     static void printStartInstructions(PrintWriter out, ClusterPlan plan, ClusterDirectory directory) {
+        printSites(out, plan);
         out.println("Copy each node's directory from " + directory.root() + " to its host, and start the node there:");
         for (NodePlan node : plan.nodes()) {
             out.printf(
@@ -44,5 +47,19 @@ public final class InitCommand implements Runnable {
         out.println("For simulated phones, on any host: callswitch phones --config "
                 + directory.root().relativize(directory.getPhonesConfigFile()));
         out.println("The administrator's token is in " + directory.getClusterFile());
+    }
+
+    private static void printSites(PrintWriter out, ClusterPlan plan) {
+        if (plan.nodes().stream().noneMatch(NodePlan::hasNamedSite)) {
+            out.println(
+                    "No --site was given, so each host is assumed to fail alone. If hosts share a zone or region, one"
+                            + " outage can take all replicas of a call: name them with --site, or later with set-sites.");
+            return;
+        }
+        plan.nodes().stream()
+                .collect(Collectors.groupingBy(
+                        NodePlan::site, LinkedHashMap::new, Collectors.mapping(NodePlan::id, Collectors.joining(", "))))
+                .forEach((site, nodeIds) -> out.println("Site " + site + ": " + nodeIds));
+        plan.listSiteWarnings().forEach(warning -> out.println("Warning: " + warning));
     }
 }

@@ -10,10 +10,10 @@ import picocli.CommandLine.Mixin;
 import tools.jackson.databind.JsonNode;
 
 /** Prints the cluster's nodes. */
-@Command(name = "status", description = "Show every node, its calls and streams, and any warnings.")
+@Command(name = "status", description = "Show every node and site, its calls and streams, and any warnings.")
 public final class StatusCommand implements Runnable {
     private static final List<String> HEADER =
-            List.of("NODE", "ROLES", "STATUS", "CALLS", "SHARDS", "REPLICAS", "STREAMS", "URL", "VERSION");
+            List.of("NODE", "ROLES", "STATUS", "CALLS", "SHARDS", "REPLICAS", "STREAMS", "URL", "VERSION", "SITE");
     private static final List<String> FIELDS = List.of(
             "id",
             "roles",
@@ -23,7 +23,19 @@ public final class StatusCommand implements Runnable {
             "replica_count",
             "consumer_count",
             "url",
-            "version");
+            "version",
+            "site");
+    private static final List<String> SITE_HEADER =
+            List.of("SITE", "STATUS", "NODES", "ONLINE", "CALLS", "SHARDS", "STREAMS", "VOTING ONLY");
+    private static final List<String> SITE_FIELDS = List.of(
+            "name",
+            "status",
+            "node_count",
+            "online_node_count",
+            "call_count",
+            "owned_shard_count",
+            "consumer_count",
+            "voting_only");
 
     @Mixin
     private ConnectionOptions connection;
@@ -66,9 +78,31 @@ public final class StatusCommand implements Runnable {
                 .collect(Collectors.joining("", state, ""));
     }
 
+    /** Returns one line of progress for the drain of a site. */
+    static String describeSite(CallswitchClient client, String name) {
+        return client.getAdministration()
+                .getCluster()
+                .join()
+                .path("sites")
+                .valueStream()
+                .filter(site -> site.path("name").asString().equals(name))
+                .map(site -> "Site %s is %s: %s calls, %s streams"
+                        .formatted(
+                                name,
+                                site.path("status").asString(),
+                                site.path("call_count"),
+                                site.path("consumer_count")))
+                .findFirst()
+                .orElse("Site " + name + " is draining");
+    }
+
     private void printCluster(JsonNode cluster) {
         output.printTable(HEADER, FIELDS, cluster.path("nodes"));
         output.printLine("");
+        if (!cluster.path("sites").isEmpty()) {
+            output.printTable(SITE_HEADER, SITE_FIELDS, cluster.path("sites"));
+            output.printLine("");
+        }
         output.printLine(
                 "Shards: %s, of which %s offline. Feed: offset %s, leader %s. Controller: leader %s. Active format: %s."
                         .formatted(

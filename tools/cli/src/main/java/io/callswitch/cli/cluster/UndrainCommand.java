@@ -3,15 +3,15 @@ package io.callswitch.cli.cluster;
 import io.callswitch.cli.support.ConnectionOptions;
 import io.callswitch.cli.support.Output;
 import io.callswitch.client.CallswitchClient;
+import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Parameters;
 
 /** Ends or interrupts a drain. */
-@Command(name = "undrain", description = "Return a drained node to service.")
+@Command(name = "undrain", description = "Return a drained node or site to service.")
 public final class UndrainCommand implements Runnable {
-    @Parameters(paramLabel = "NODE", description = "The node's id.")
-    private String nodeId;
+    @ArgGroup(multiplicity = "1")
+    private DrainTarget target;
 
     @Mixin
     private ConnectionOptions connection;
@@ -23,8 +23,11 @@ public final class UndrainCommand implements Runnable {
     public void run() {
         try (CallswitchClient client = connection.createClient()) {
             output.printResult(
-                    client.getAdministration().undrainNode(nodeId).join(),
-                    nodeId + " is in service. Its calls return within seconds.");
+                    (target.site == null
+                                    ? client.getAdministration().undrainNode(target.nodeId)
+                                    : client.getAdministration().undrainSite(target.site))
+                            .join(),
+                    target.getName() + " is in service. Its calls return within seconds.");
         }
     }
 }
