@@ -62,6 +62,33 @@ test("an example runs from the archive with its TypeScript SDK", async (context)
   }
 });
 
+function startNodeWithMemory(memory: string, javaOptions: string) {
+  return spawnSync(join(installDirectory, "callswitch"), ["node", "--config", "missing.yaml"], {
+    env: {
+      ...process.env,
+      JAVA_TOOL_OPTIONS: `-XX:MaxRAM=${memory}`,
+      CALLSWITCH_JAVA_OPTS: `${javaOptions} -XX:+PrintCommandLineFlags`,
+    },
+    encoding: "utf8",
+  });
+}
+
+test("a node fits its heap to its memory limit, or names that limit", () => {
+  const readHeapMib = (output: string) =>
+    ["Initial", "Max"].map((name) =>
+      Math.round(Number(new RegExp(`:${name}HeapSize=(\\d+)`).exec(output)![1]) / 2 ** 20),
+    );
+  const lowered = startNodeWithMemory("1g", "-Xms2g -Xmx3000m");
+  assert.deepEqual(readHeapMib(lowered.stdout), [614, 614]);
+  assert.match(lowered.stderr, /lowering -Xms from 2048 to 614 MiB, because the memory limit is 1024 MiB/);
+  assert.deepEqual(readHeapMib(startNodeWithMemory("2g", "-Xms64m").stdout), [64, 1413]);
+  assert.deepEqual(readHeapMib(startNodeWithMemory("64g", "-Xms64m").stdout), [64, 16_384]);
+
+  const refused = startNodeWithMemory("256m", "");
+  assert.equal(refused.status, 2);
+  assert.match(refused.stderr, /needs 512 MiB of memory, but its limit is 256 MiB/);
+});
+
 test("a node's class path in the archive is complete, and has no tool or SDK", () => {
   const result = spawnSync(join(installDirectory, "callswitch"), ["node", "--config", "missing.yaml"], {
     env: { ...process.env, CALLSWITCH_JAVA_OPTS: "-XshowSettings:properties" },
