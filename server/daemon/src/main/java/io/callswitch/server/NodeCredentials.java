@@ -2,6 +2,7 @@ package io.callswitch.server;
 
 import io.callswitch.runtime.Metrics;
 import io.callswitch.server.config.NodeConfig;
+import io.callswitch.server.config.SecretFiles;
 import io.callswitch.transport.FileReloader;
 import io.callswitch.transport.TlsFiles;
 import io.callswitch.transport.TlsIdentity;
@@ -25,7 +26,7 @@ final class NodeCredentials implements AutoCloseable {
     /** {@code configFiles} are those of {@code config}, or empty if it has none. */
     NodeCredentials(NodeConfig config, List<Path> configFiles) {
         secrets = reloader.watchFiles(
-                configFiles,
+                () -> SecretFiles.listSourceFiles(configFiles),
                 () -> (configFiles.isEmpty() ? config : NodeConfig.read(configFiles))
                         .cluster()
                         .toSecrets());

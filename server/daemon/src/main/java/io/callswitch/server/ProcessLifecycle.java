@@ -2,6 +2,7 @@ package io.callswitch.server;
 
 import io.callswitch.server.config.ConfigException;
 import io.callswitch.server.monitoring.Logging;
+import io.callswitch.transport.HostPort;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
@@ -29,6 +30,7 @@ public final class ProcessLifecycle {
 
     /** Runs a main method's body, and reports an invalid configuration, port or directory without a stack trace. */
     public static void runMain(String[] configFiles, Consumer<List<Path>> body) {
+        HostPort.shortenLookupCache();
         if (configFiles.length == 0) {
             System.err.println("Expected arguments: CONFIG_FILE [OVERRIDES_FILE...]");
             haltProcess(CONFIG_ERROR_STATUS);

@@ -33,6 +33,11 @@ public final class FileReloader implements AutoCloseable {
 
     /** Runs {@code loader} now, and again after each change of {@code files}. If a later run throws, the previous value stays. */
     public <T> Supplier<T> watchFiles(List<Path> files, Supplier<T> loader) {
+        return watchFiles(() -> files, loader);
+    }
+
+    /** Like the other overload, for a list of files that can change. */
+    public <T> Supplier<T> watchFiles(Supplier<List<Path>> files, Supplier<T> loader) {
         var entry = new Entry<>(files, loader);
         entries.add(entry);
         return () -> entry.value;
@@ -49,14 +54,16 @@ public final class FileReloader implements AutoCloseable {
     }
 
     private static final class Entry<T> {
-        private final List<Path> files;
+        private final Supplier<List<Path>> fileLister;
+        private List<Path> files;
         private final Supplier<T> loader;
         private List<ByteBuffer> loadedContents;
         volatile T value;
         volatile @Nullable String failure;
 
-        Entry(List<Path> files, Supplier<T> loader) {
-            this.files = files;
+        Entry(Supplier<List<Path>> fileLister, Supplier<T> loader) {
+            this.fileLister = fileLister;
+            this.files = fileLister.get();
             this.loader = loader;
             loadedContents = readFiles(files);
             value = loader.get();
@@ -64,6 +71,7 @@ public final class FileReloader implements AutoCloseable {
 
         void reloadIfChanged() {
             try {
+                files = fileLister.get();
                 List<ByteBuffer> contents = readFiles(files);
                 if (!contents.equals(loadedContents)) {
                     value = loader.get();

@@ -1,6 +1,7 @@
 package io.callswitch.transport;
 
 import java.net.InetSocketAddress;
+import java.security.Security;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -23,6 +24,12 @@ public record HostPort(String host, int port) {
         }
         String host = matcher.group(1) != null ? matcher.group(1) : matcher.group(2);
         return new HostPort(host, Integer.parseInt(matcher.group(3)));
+    }
+
+    /** Makes the JVM keep the result of a lookup for 1 s, not 30 s, because a node can return at a new address. Call it before the first lookup. */
+    public static void shortenLookupCache() {
+        Security.setProperty("networkaddress.cache.ttl", "1");
+        Security.setProperty("networkaddress.cache.negative.ttl", "1");
     }
 
     /** Looks the host up, which may block. The result is unresolved if the lookup fails. */

@@ -31,6 +31,7 @@ import io.callswitch.cli.testing.DemoCommand;
 import io.callswitch.cli.testing.MergeResultsCommand;
 import io.callswitch.cli.testing.SimulateCommand;
 import io.callswitch.runtime.Release;
+import io.callswitch.transport.HostPort;
 import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
@@ -83,6 +84,7 @@ public final class Main {
     private Main() {}
 
     public static void main(String[] arguments) {
+        HostPort.shortenLookupCache();
         System.exit(createCommandLine().execute(arguments));
     }
 

@@ -75,6 +75,7 @@ public final class ConfigFiles {
         SequencedMap<Path, ObjectNode> treesByFile = new LinkedHashMap<>();
         for (Path file : files) {
             ObjectNode tree = treeReader.apply(file);
+            SecretFiles.readSecrets(tree, file, files.getFirst());
             treesByFile.put(file, tree);
             mergeTree(merged, tree);
         }

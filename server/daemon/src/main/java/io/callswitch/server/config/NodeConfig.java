@@ -11,13 +11,16 @@ import io.callswitch.transport.HostPort;
 import io.callswitch.transport.RoundIntervals;
 import io.callswitch.transport.TlsFiles;
 import io.callswitch.transport.peer.NodeSecrets;
+import java.net.IDN;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.EnumMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.event.Level;
@@ -48,7 +51,13 @@ public record NodeConfig(
             "must have 1 to 64 letters, digits, '.', '_' or '-', and start with a letter or digit";
 
     private static final Pattern NODE_ID_SYNTAX = Pattern.compile("[A-Za-z0-9][\\w.-]{0,63}");
+    private static final Pattern ORIGIN_SYNTAX = Pattern.compile("\\*|([a-z][a-z0-9+.-]*://)([^/\\s]+)/?");
     private static final int MIN_SECRET_LENGTH = 32;
+
+    /** The variables of shells and template engines, and the texts that examples use. */
+    private static final Pattern PLACEHOLDER =
+            Pattern.compile("(?i)\\$[{(]|\\{\\{|^\\$\\w+$|^%\\w+%$|^<.*>$|(change|replace)[-_ ]?(me|this)");
+
     private static final Duration MIN_REQUEST_TIMEOUT = Duration.ofMillis(100);
     private static final Duration MAX_REQUEST_TIMEOUT = Duration.ofMinutes(10);
     private static final Duration MAX_ROUND_INTERVAL = Duration.ofMillis(50);
@@ -167,6 +176,10 @@ public record NodeConfig(
         private static void checkSecret(String secret, String key) {
             checkPresent(secret, key);
             checkKey(
+                    !PLACEHOLDER.matcher(secret).find(),
+                    key,
+                    "looks like a placeholder that was not replaced; generate a secret with `openssl rand -hex 32`");
+            checkKey(
                     secret.length() >= MIN_SECRET_LENGTH,
                     key,
                     "must have at least " + MIN_SECRET_LENGTH + " characters");
@@ -191,14 +204,23 @@ public record NodeConfig(
                 checkPresent(certificate, "certificate");
                 checkPresent(privateKey, "private_key");
             }
-            for (String origin : corsOrigins) {
-                checkKey(
-                        origin.matches("\\*|[a-z][a-z0-9+.-]*://[^/\\s]+"),
-                        "cors_origins",
-                        "expected \"*\" or scheme://host[:port] with no path, but found \"" + origin + "\"");
-            }
+            corsOrigins = corsOrigins.stream().map(Http::normalizeOrigin).toList();
             checkRange(requestTimeout, MIN_REQUEST_TIMEOUT, MAX_REQUEST_TIMEOUT, "request_timeout");
             checkRange(maxConnections, 1, Integer.MAX_VALUE, "max_connections");
+        }
+
+        /** Returns the form in which a browser sends {@code origin}. */
+        private static String normalizeOrigin(String origin) {
+            Matcher matcher = ORIGIN_SYNTAX.matcher(origin.toLowerCase(Locale.ROOT));
+            checkKey(
+                    matcher.matches(),
+                    "cors_origins",
+                    "expected \"*\" or scheme://host[:port] with no path, but found \"" + origin + "\"");
+            String scheme = matcher.group(1);
+            return scheme == null
+                    ? origin
+                    : (scheme + IDN.toASCII(matcher.group(2)))
+                            .replaceFirst("^(http://.*):80$|^(https://.*):443$", "$1$2");
         }
     }
 

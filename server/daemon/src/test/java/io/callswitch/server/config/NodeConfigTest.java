@@ -93,6 +93,36 @@ class NodeConfigTest {
     }
 
     @Test
+    void readsASecretFromAFileAsAnEditorSavesIt() throws IOException {
+        String secret = "0123456789abcdef".repeat(4);
+        Path secretFile = Files.writeString(directory.resolve("secret.txt"), "\uFEFF" + secret + "\r\n");
+
+        assertThat(readConfig(MINIMAL_CONFIG, "cluster: {secret_file: secret.txt}")
+                        .cluster()
+                        .secret())
+                .isEqualTo(secret);
+        Path configFile =
+                Files.writeString(directory.resolve("other.yaml"), "cluster: {previous_secret_file: secret.txt}");
+        assertThat(SecretFiles.listSourceFiles(List.of(configFile))).containsExactly(configFile, secretFile);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "HTTPS://CRM.Example.com, https://crm.example.com",
+        "https://crm.example.com:443/, https://crm.example.com",
+        "http://[::1]:80, http://[::1]",
+        "http://crm.example.com:443, http://crm.example.com:443",
+        "https://m\u00fcnchen.example:8443, https://xn--mnchen-3ya.example:8443",
+        "*, *"
+    })
+    void convertsAnOriginToTheFormThatBrowsersSend(String origin, String expected) throws IOException {
+        assertThat(readConfig(MINIMAL_CONFIG, "http: {cors_origins: ['" + origin + "']}")
+                        .http()
+                        .corsOrigins())
+                .containsExactly(expected);
+    }
+
+    @Test
     void acceptsAPublicAddressWithTheOptOut() throws IOException {
         NodeConfig config = readConfig(MINIMAL_CONFIG, "{allow_plaintext: true, http: {listen: '[::]:80'}}");
         assertThat(config.http().listen()).hasToString("[::]:80");
@@ -105,10 +135,16 @@ class NodeConfigTest {
             http: {listen: 7401} | http.listen: expected host:port
             http: {listen: '0.0.0.0:1'} | http.listen: 0.0.0.0:1 is not a loopback address
             peer: {listen: '0.0.0.0:1'} | peer.listen: 0.0.0.0:1 is not a loopback address
-            http: {cors_origins: ['https://a/']} | http.cors_origins: expected "*" or scheme
+            http: {cors_origins: ['https://a/b']} | http.cors_origins: expected "*" or scheme
             roles: [router] | roles.0: expected one of [switch, sequencer, gateway]
             roles: switch | roles: expected a list
             node_id: 'trunk:a' | node_id: must have 1 to 64
+            cluster: {secret: '${CALLSWITCH_CLUSTER_SECRET_OF_PRODUCTION}'} | cluster.secret: looks like a placeholder
+            cluster: {secret: '{{ .Values.callswitch.cluster.secret }}'} | cluster.secret: looks like a placeholder
+            cluster: {trunk_secret: $CALLSWITCH_TRUNK_SECRET_OF_PRODUCTION} | cluster.trunk_secret: looks like a placeholder
+            cluster: {secret: CHANGE_ME_CHANGE_ME_CHANGE_ME_CHANGE_ME} | cluster.secret: looks like a placeholder
+            cluster: {secret_file: absent} | cluster.secret_file: Cannot read
+            cluster: {secret_file: absent, secret: a} | cluster.secret_file: replaces cluster.secret; remove one
             cluster: {secret: short} | cluster.secret: must have at least 32 characters
             quotas: {max_connections: many} | quotas.max_connections: expected an integer
             threads: {delivery_count: 0} | threads.delivery_count: must be from 1 to 256, but is 0

@@ -129,23 +129,23 @@ public final class PeerNetwork implements Network {
 
     @Override
     public void addPeer(String nodeId, String address) {
-        HostPort target = dialAddresses.getOrDefault(nodeId, HostPort.valueOf(address));
-        PeerDialer previous = dialers.get(nodeId);
-        if (nodeId.equals(credentials.peerId())
-                || (previous != null && previous.getAddress().equals(target))) {
+        if (nodeId.equals(credentials.peerId())) {
             return;
         }
-        if (previous != null) {
-            previous.stop();
-        }
-        var dialer = new PeerDialer(scheduler, target, () -> connections.containsKey(nodeId), socket -> {
-            if (tls != null) {
-                socket.pipeline()
-                        .addLast(tls.get().clientContext().newHandler(socket.alloc(), target.host(), target.port()));
-            }
-            addConnectionHandler(socket, nodeId);
-        });
-        dialers.put(nodeId, dialer);
+        HostPort target = dialAddresses.getOrDefault(nodeId, HostPort.valueOf(address));
+        PeerDialer dialer = dialers.computeIfAbsent(
+                nodeId,
+                _ -> new PeerDialer(
+                        scheduler, nodeId, target, () -> connections.containsKey(nodeId), (socket, name) -> {
+                            if (tls != null) {
+                                socket.pipeline()
+                                        .addLast(tls.get()
+                                                .clientContext()
+                                                .newHandler(socket.alloc(), name.host(), name.port()));
+                            }
+                            addConnectionHandler(socket, nodeId);
+                        }));
+        dialer.updateAddress(target);
         scheduler.execute(dialer::dialIfDisconnected);
     }
 

@@ -155,6 +155,19 @@ class PeerNetworkTest {
     }
 
     @Test
+    void findsANodeAtItsConfiguredAddressIfAnotherNodeHasItsStoredOne() {
+        Peer movedNode = startPeer("a");
+        Peer otherNode = startPeer("b");
+        Peer dialer = startPeer("c");
+        dialer.scheduler.runAndWait(() -> {
+            dialer.network.addPeer("a", "localhost:" + movedNode.port);
+            dialer.network.addPeer("a", "127.0.0.1:" + otherNode.port);
+        });
+
+        await().until(() -> dialer.isWritable("a"));
+    }
+
+    @Test
     void limitsATrunkToItsChannel() {
         Peer node = startPeer("a");
         Peer trunk = startPeer("trunk:t");
