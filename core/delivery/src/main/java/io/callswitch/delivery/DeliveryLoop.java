@@ -1,7 +1,7 @@
 package io.callswitch.delivery;
 
-import io.callswitch.delivery.fanout.CatchUp;
-import io.callswitch.delivery.fanout.LiveFanOut;
+import io.callswitch.delivery.fanout.FanOut;
+import io.callswitch.delivery.page.RecentPages;
 import io.callswitch.delivery.stream.EventStream;
 import io.callswitch.delivery.stream.StreamOpener;
 import io.callswitch.delivery.stream.StreamRegistry;
@@ -28,18 +28,16 @@ public final class DeliveryLoop {
 
     private final LoopContext context;
     private final StreamRegistry registry;
-    private final LiveFanOut fanOut;
-    private final CatchUp catchUp;
+    private final FanOut fanOut;
     private final Acknowledger acknowledger;
     private final ReadThrottle readThrottle;
     private final Set<EventStream> streams = new LinkedHashSet<>();
 
-    DeliveryLoop(LoopContext context, StreamRegistry registry, long endOffset) {
+    DeliveryLoop(LoopContext context, StreamRegistry registry, RecentPages recentPages) {
         this.context = context;
         this.registry = registry;
-        fanOut = new LiveFanOut(context, endOffset);
-        catchUp = new CatchUp(context, fanOut);
-        acknowledger = new Acknowledger(context, fanOut, catchUp);
+        fanOut = new FanOut(context, recentPages);
+        acknowledger = new Acknowledger(context, fanOut);
         readThrottle = new ReadThrottle(context.scheduler());
     }
 
@@ -83,19 +81,15 @@ public final class DeliveryLoop {
 
     /** Returns whether so many streams are catching up that new ones should use another loop. Thread-safe. */
     public boolean isBusy() {
-        return catchUp.isBusy();
+        return fanOut.isBusy();
     }
 
     public LoopContext getContext() {
         return context;
     }
 
-    public LiveFanOut getFanOut() {
+    public FanOut getFanOut() {
         return fanOut;
-    }
-
-    public CatchUp getCatchUp() {
-        return catchUp;
     }
 
     public void removeStream(EventStream stream, StreamRequest request) {
@@ -138,7 +132,7 @@ public final class DeliveryLoop {
 
     private void setActive(boolean active) {
         context.limits().addActiveLoops(active ? 1 : -1);
-        fanOut.setActive(active);
+        fanOut.setHasStreams(active);
     }
 
     private void refuseAdmission(EventStream stream, String detail) {

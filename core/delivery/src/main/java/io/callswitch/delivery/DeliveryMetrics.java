@@ -1,6 +1,6 @@
 package io.callswitch.delivery;
 
-import io.callswitch.delivery.page.RenderedPage;
+import io.callswitch.feed.EventBatch;
 import io.callswitch.protocol.proto.Event;
 import io.callswitch.runtime.LatencyHistogram;
 import io.callswitch.runtime.Metrics;
@@ -19,7 +19,7 @@ public final class DeliveryMetrics {
     public final LongAdder deliveredEvents;
     public final LongAdder writes;
     public final LongAdder fanOuts;
-    public final LongAdder liveOverflows;
+
     public final LongAdder pageReads;
     public final LongAdder blocks;
     public final LongAdder ackPauses;
@@ -49,7 +49,7 @@ public final class DeliveryMetrics {
         deliveredEvents = createCounter(metrics, "events", "Events sent to consumers.");
         writes = createCounter(metrics, "writes", "Batches of events sent to consumers.");
         fanOuts = createCounter(metrics, "fan_outs", "Fan-outs of live events, with at most one write per stream.");
-        liveOverflows = createCounter(metrics, "live_overflows", "Times that a delivery loop fell behind the feed.");
+
         pageReads = createCounter(metrics, "page_reads", "Catch-up pages read from the feed.");
         blocks = createCounter(metrics, "blocks", "Times that a stream found its consumer's buffer full.");
         ackSaves = createCounter(metrics, "ack_saves", "Saves of merged acknowledgments.");
@@ -61,9 +61,9 @@ public final class DeliveryMetrics {
     }
 
     /** Times one event for all of {@code page}, so that a gateway with no stream decodes no other. Its index varies, because the first event tends to be the oldest. */
-    public static void recordLatency(LatencyHistogram histogram, RenderedPage page, long wallMicros) {
+    public static void recordLatency(LatencyHistogram histogram, EventBatch page, long wallMicros) {
         int index = Math.floorMod(page.getFirstOffset(), page.getEventCount());
-        long timeMicros = page.getEncodedEvent(index).getLong(Event.TIME_MICROS_FIELD_NUMBER);
+        long timeMicros = page.wrapEvent(index, Event.TIME_MICROS_FIELD_NUMBER).getLong(Event.TIME_MICROS_FIELD_NUMBER);
         histogram.recordDuration(wallMicros - timeMicros, page.getEventCount());
     }
 

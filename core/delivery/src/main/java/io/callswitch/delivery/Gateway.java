@@ -2,6 +2,7 @@ package io.callswitch.delivery;
 
 import io.callswitch.delivery.balance.StreamBalancer;
 import io.callswitch.delivery.fanout.EventDispatcher;
+import io.callswitch.delivery.page.RecentPages;
 import io.callswitch.delivery.query.CallQueries;
 import io.callswitch.delivery.stream.StreamRegistry;
 import io.callswitch.delivery.subscription.UnmatchedRangeTable;
@@ -42,14 +43,15 @@ public final class Gateway {
         metrics = new DeliveryMetrics(environment.metrics());
         var limits = new GatewayLimits();
         var unmatchedRanges = new UnmatchedRangeTable();
+        var recentPages = new RecentPages(feed.getEndOffset(), settings.recentBytes());
         loops = schedulers.stream()
                 .map(scheduler -> new LoopContext(
                         scheduler, new FeedClient(feed, core, scheduler), settings, limits, unmatchedRanges, metrics))
-                .map(context -> new DeliveryLoop(context, registry, feed.getEndOffset()))
+                .map(context -> new DeliveryLoop(context, registry, recentPages))
                 .toList();
         queries = new CallQueries(core, feed, settings, metrics);
         feed.addListener(registry);
-        feed.addListener(new EventDispatcher(core, feed, loops, settings, metrics));
+        feed.addListener(new EventDispatcher(core, feed, recentPages, loops, settings, metrics));
     }
 
     /**
@@ -89,9 +91,7 @@ public final class Gateway {
     public long getDeliveredOffset() {
         long offset = feed.getEndOffset();
         for (DeliveryLoop loop : loops) {
-            if (loop.getFanOut().isBusy()) {
-                offset = Math.min(offset, loop.getFanOut().getOffset());
-            }
+            offset = Math.min(offset, loop.getFanOut().getSentOffset());
         }
         return offset;
     }

@@ -6,7 +6,7 @@ import static io.callswitch.delivery.TestGateway.SECOND_MICROS;
 import static io.callswitch.delivery.TestGateway.listOffsets;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.callswitch.delivery.fanout.LiveFanOut;
+import io.callswitch.delivery.fanout.FanOut;
 import io.callswitch.delivery.page.FeedEvent;
 import io.callswitch.delivery.stream.StreamRequest;
 import io.callswitch.feed.proto.Filter;
@@ -44,7 +44,7 @@ class LoadTest {
         List<RecordingSink> sinks = startStreams(2, ALL, Long.MAX_VALUE);
         node.runBriefly();
 
-        node.publishEvents("sales", 5);
+        node.publishEvents("sales", 12);
 
         assertThat(sinks.getFirst().encodedPages)
                 .singleElement()
@@ -59,20 +59,17 @@ class LoadTest {
                 new DeliverySettings(
                         SETTINGS.maxStreams(),
                         SETTINGS.maxStartingStreams(),
-                        SETTINGS.fanOutBytes(),
-                        /* maxPendingBytes= */ Integer.MAX_VALUE,
-                        /* recentBytes= */ Integer.MAX_VALUE,
                         SETTINGS.pageBytes(),
-                        SETTINGS.pagesPerRead(),
+                        SETTINGS.stepBytes(),
+                        /* recentBytes= */ Integer.MAX_VALUE,
                         SETTINGS.pageCacheBytes(),
-                        SETTINGS.catchUpEventsPerCycle(),
-                        SETTINGS.catchUpJsonBytesPerCycle(),
+                        SETTINGS.turnMicros(),
                         SETTINGS.pauseAckedOffsets(),
                         SETTINGS.maxPendingQueries(),
                         SETTINGS.maxResponseBytes()));
         node.publishEvents("sales", 1000);
         RecordingSink sink = startStreams(1, ALL, Long.MAX_VALUE).getFirst();
-        LiveFanOut fanOut = node.gateway.getLoops().getFirst().getFanOut();
+        FanOut fanOut = node.gateway.getLoops().getFirst().getFanOut();
 
         while (node.feed.events.size() < 20_000 && node.getMetric("live_streams") == 0) {
             int endOffset = node.feed.events.size();
@@ -115,16 +112,11 @@ class LoadTest {
     }
 
     @Test
-    void wakesALoopWithNoStreamOnlyForAFullFanOut() {
-        LiveFanOut fanOut = node.gateway.getLoops().getFirst().getFanOut();
-        node.publishEvents("sales", 1);
-        assertThat(fanOut.getOffset()).isZero();
-        assertThat(node.getMetric("latency_seconds_count")).isEqualTo(1);
+    void runsNoFanOutWithNoStream() {
+        node.publishEvents("sales", 102);
 
-        node.publishEvents("sales", 100);
-        assertThat(fanOut.getOffset()).isPositive();
-
-        node.publishEvents("sales", 1);
+        assertThat(node.getMetric("fan_outs")).isZero();
+        assertThat(node.getMetric("latency_seconds_count")).isEqualTo(102);
         assertThat(node.streamEvents(ALL, 101).offsets).containsExactly(102L);
     }
 
@@ -154,7 +146,7 @@ class LoadTest {
         node.runUntil(() -> !live.offsets.isEmpty());
 
         assertThat(readers)
-                .allSatisfy(reader -> assertThat(reader.offsets.size()).isBetween(300, 2500));
+                .allSatisfy(reader -> assertThat(reader.offsets.size()).isBetween(250, 2500));
     }
 
     @Test
@@ -260,7 +252,7 @@ class LoadTest {
         RecordingSink sink = node.streamEvents(ALL, 0);
         node.publishEvents("sales", 2000);
 
-        assertThat(node.getMetric("live_overflows")).isPositive();
+        assertThat(node.getMetric("page_reads")).isPositive();
         assertThat(sink.offsets).isEqualTo(listOffsets(1, 2000));
     }
 

@@ -101,13 +101,13 @@ class PartitionedStreamTest {
     }
 
     @Test
-    void findsAnEarlierSourceAfterABurstHasOverflowedTheFanOut() {
+    void findsAnEarlierSourceAfterABurstThatExceedsTheRecentPages() {
         node.createSubscription(ALL, CAUSAL);
         List<RecordingSink> streams = connectAll();
         node.publishEvents("c0-1", 1);
         node.publishEvents("c2-1", 2000);
         publishJoin("c1-1", "c0-1", "c1-2");
-        assertThat(node.getMetric("live_overflows")).isPositive();
+        assertThat(node.getMetric("page_reads")).isPositive();
         assertThat(streams.get(1).offsets).isEmpty();
 
         acknowledge(streams, 0, 1);

@@ -92,7 +92,7 @@ class StreamCursorTest {
     @Test
     void resumesFromEveryHeartbeatOfACatchUp() {
         for (int iteration = 0; iteration < 10; iteration++) {
-            node.publishEvents("support", 150);
+            node.publishEvents("support", 600);
             node.publishEvents("sales", 3);
         }
         List<Long> expected = ReferenceFilter.findMatchingOffsets(SALES, node.feed.events, 0);
@@ -119,6 +119,7 @@ class StreamCursorTest {
         sink.drainBuffer(0);
         node.runBriefly();
         node.publishEvents("sales", 1000);
+        node.simulation.runFor(5 * TestGateway.SECOND_MICROS);
         node.feed.floorOffset = 500;
         sink.drainBuffer(Long.MAX_VALUE);
         node.runBriefly();

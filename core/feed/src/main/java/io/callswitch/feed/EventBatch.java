@@ -98,6 +98,11 @@ public final class EventBatch {
         return new WireMessage(array, getStart(index), getPrefixPosition(index + 1), lastField);
     }
 
+    /** Like {@link #wrapEvent(int, int)}, but overwrites {@code fieldIndex}, a result of {@link WireMessage#createIndex}. */
+    public WireMessage wrapEvent(int index, int[] fieldIndex) {
+        return new WireMessage(array, getStart(index), getPrefixPosition(index + 1), fieldIndex);
+    }
+
     /** Returns the highest time of any event, or 0 if there is none. */
     public long findMaxTimeMicros() {
         long maxMicros = 0;

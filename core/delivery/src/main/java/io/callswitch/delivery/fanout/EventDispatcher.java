@@ -3,7 +3,7 @@ package io.callswitch.delivery.fanout;
 import io.callswitch.delivery.DeliveryLoop;
 import io.callswitch.delivery.DeliveryMetrics;
 import io.callswitch.delivery.DeliverySettings;
-import io.callswitch.delivery.page.RenderedPage;
+import io.callswitch.delivery.page.RecentPages;
 import io.callswitch.feed.EventBatch;
 import io.callswitch.feed.Feed;
 import io.callswitch.feed.FeedListener;
@@ -12,16 +12,14 @@ import io.callswitch.runtime.Scheduler;
 import java.util.ArrayList;
 import java.util.List;
 
-/**
- * Hands the events that the core thread applied in one cycle to every delivery loop, still encoded.
- */
+/** Adds the events that the core thread applied in one cycle to {@link RecentPages}, still encoded, and wakes the loops. */
 public final class EventDispatcher implements FeedListener {
 
     private final Scheduler core;
-
     private final Feed feed;
     private final DeliveryMetrics metrics;
     private final List<DeliveryLoop> loops;
+    private final RecentPages recentPages;
     private final int maxPageBytes;
     private final CycleEndTask dispatchTask;
     private final List<EventBatch> batches = new ArrayList<>();
@@ -30,14 +28,19 @@ public final class EventDispatcher implements FeedListener {
     private long lastOffset;
 
     public EventDispatcher(
-            Scheduler core, Feed feed, List<DeliveryLoop> loops, DeliverySettings settings, DeliveryMetrics metrics) {
-        this.metrics = metrics;
+            Scheduler core,
+            Feed feed,
+            RecentPages recentPages,
+            List<DeliveryLoop> loops,
+            DeliverySettings settings,
+            DeliveryMetrics metrics) {
         this.core = core;
-
         this.feed = feed;
+        this.recentPages = recentPages;
+        this.metrics = metrics;
         this.loops = loops;
-        maxPageBytes = settings.fanOutBytes() / 4;
-        dispatchTask = new CycleEndTask(core, this::dispatchPage);
+        maxPageBytes = settings.pageBytes();
+        dispatchTask = new CycleEndTask(core, this::dispatchEvents);
         lastOffset = feed.getEndOffset();
     }
 
@@ -50,7 +53,7 @@ public final class EventDispatcher implements FeedListener {
             lastOffset = prefix.getLastOffset();
             byteCount += prefix.countBytes();
             if (byteCount >= maxPageBytes) {
-                dispatchPage();
+                addPage();
             }
         }
         dispatchTask.requestRun();
@@ -64,31 +67,32 @@ public final class EventDispatcher implements FeedListener {
     /** Handles the offsets that a replica skips when it installs a snapshot. */
     private void skipTo(long offset) {
         if (offset != lastOffset) {
-            dispatchPage();
+            addPage();
             lastOffset = offset;
-            for (DeliveryLoop loop : loops) {
-                loop.getFanOut().submitSkip(offset);
-            }
+            recentPages.restartAfter(offset);
+            loops.forEach(loop -> loop.getFanOut().onFeedRestarted());
         }
     }
 
-    private void dispatchPage() {
+    private void dispatchEvents() {
+        addPage();
+        loops.forEach(loop -> loop.getFanOut().onFeedAdvanced());
+    }
+
+    private void addPage() {
         if (batches.isEmpty()) {
             return;
         }
 
-        var page = new RenderedPage(
-                EventBatch.concatenateBatches(batches.getFirst().getFirstOffset(), batches), List.of());
-        DeliveryMetrics.recordLatency(metrics.feedLatency, page, core.getWallMicros());
+        EventBatch batch = EventBatch.concatenateBatches(batches.getFirst().getFirstOffset(), batches);
+        DeliveryMetrics.recordLatency(metrics.feedLatency, batch, core.getWallMicros());
         if (metrics.openStreams.sum() == 0) {
             // No loop wakes for this page, so its delivery ends here.
-            DeliveryMetrics.recordLatency(metrics.latency, page, core.getWallMicros());
+            DeliveryMetrics.recordLatency(metrics.latency, batch, core.getWallMicros());
         }
 
         batches.clear();
         byteCount = 0;
-        for (DeliveryLoop loop : loops) {
-            loop.getFanOut().submitPage(page);
-        }
+        recentPages.addBatch(batch, core.getMonotonicMicros());
     }
 }

@@ -85,11 +85,6 @@ public final class EventMatcher {
         return empty || signatures.mayShareValue(eventSignature);
     }
 
-    /** Returns false only if no event of a page with this summary of the indexed field need be followed or matched. */
-    public boolean mayHaveCandidate(PageSummary page) {
-        return empty || signatures.mayShareValue(page);
-    }
-
     /** Follows a join or split into its targets. Returns whether that added a call. */
     public boolean followEvent(FilterKeys event) {
         if (!followsLineage) {

@@ -9,9 +9,7 @@ import io.callswitch.protocol.proto.RelatedCall;
 import io.callswitch.protocol.wire.WireMessage;
 import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
 import java.util.EnumMap;
-import java.util.EnumSet;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 
@@ -27,17 +25,22 @@ public final class FilterIndex<T> {
     private final PostingLists<T> byAgentId;
     private final PostingLists<T> byQueue;
     private final Map<EventType, Set<T>> byType = new EnumMap<>(EventType.class);
+    private final Set<T> ofAllTypes = new ObjectLinkedOpenHashSet<>(0);
 
     public FilterIndex(long hashSeed) {
         byCallId = new PostingLists<>(hashSeed);
         byInteractionId = new PostingLists<>(hashSeed);
         byAgentId = new PostingLists<>(hashSeed);
         byQueue = new PostingLists<>(hashSeed);
-        EnumSet.allOf(EventType.class).forEach(type -> byType.put(type, new ObjectLinkedOpenHashSet<>()));
     }
 
     /** Indexes {@code value} by the calls that {@code matcher} follows now. Returns the action that removes it. */
     public Runnable addFilter(EventMatcher matcher, T value) {
+        if (matcher.matchesAll()) {
+            ofAllTypes.add(value);
+            return () -> ofAllTypes.remove(value);
+        }
+
         Filter filter = matcher.getFilter();
         return switch (matcher.getIndexedField()) {
             case LINEAGE -> {
@@ -51,16 +54,20 @@ public final class FilterIndex<T> {
             case AGENT -> byAgentId.addValue(filter.getAgentIdsList(), value);
             case QUEUE -> byQueue.addValue(filter.getQueuesList(), value);
             case TYPE -> {
-                Set<EventType> types = matcher.matchesAll() ? byType.keySet() : matcher.getTypes();
+                Set<EventType> types = matcher.getTypes();
                 types.forEach(type -> getTypeValues(type).add(value));
                 yield () -> types.forEach(type -> getTypeValues(type).remove(value));
             }
         };
     }
 
-    /** Visits the value of every filter that {@code event} may match, some of them more than once. */
+    /** Visits the value of every filter that {@code event} may match, some of them more than once. Threads may share it while no filter changes. */
     public void visitCandidates(WireMessage event, Consumer<T> visitor) {
-        getTypeValues(WireEvent.readType(event)).forEach(visitor);
+        ofAllTypes.forEach(visitor);
+        Set<T> ofType = byType.get(WireEvent.readType(event));
+        if (ofType != null) {
+            ofType.forEach(visitor);
+        }
         byCallId.visitValues(event, Event.CALL_ID_FIELD_NUMBER, visitor);
         byInteractionId.visitValues(event, Event.INTERACTION_ID_FIELD_NUMBER, visitor);
         byQueue.visitValues(event, Event.QUEUE_FIELD_NUMBER, visitor);
@@ -83,6 +90,6 @@ public final class FilterIndex<T> {
     }
 
     private Set<T> getTypeValues(EventType type) {
-        return Objects.requireNonNull(byType.get(type));
+        return byType.computeIfAbsent(type, _ -> new ObjectLinkedOpenHashSet<>());
     }
 }

@@ -1,8 +1,6 @@
 package io.callswitch.delivery.filter;
 
 import it.unimi.dsi.fastutil.HashCommon;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.BitSet;
 import java.util.Collection;
 
@@ -14,17 +12,14 @@ final class Signatures {
     static final long EMPTY = 0;
 
     /** The signature of an event with more values than fit, which is a candidate for every filter. */
-    static final long OVERFLOW = ~0L;
+    private static final long OVERFLOW = ~0L;
 
-    static final int HASH_BITS = 16;
-    static final int HASH_MASK = (1 << HASH_BITS) - 1;
+    private static final int HASH_BITS = 16;
+    private static final int HASH_MASK = (1 << HASH_BITS) - 1;
     private static final int BITS_PER_VALUE = 512;
 
-    /** With this many values, nearly every page has one of them. */
-    private static final int MAX_LISTED_HASHES = 32;
-
     private final BitSet hashes = new BitSet();
-    private final IntList listedHashes = new IntArrayList(1);
+
     private final int indexMask;
 
     Signatures(Collection<String> values) {
@@ -44,21 +39,7 @@ final class Signatures {
     }
 
     void addValue(String value) {
-        int hash = hashValue(value);
-        hashes.set(hash & indexMask);
-        if (listedHashes.size() < MAX_LISTED_HASHES) {
-            listedHashes.add(hash);
-        }
-    }
-
-    /** Returns false only if {@code page} has none of this instance's values. */
-    boolean mayShareValue(PageSummary page) {
-        for (int index = 0; index < listedHashes.size(); index++) {
-            if (page.mayContainHash(listedHashes.getInt(index))) {
-                return true;
-            }
-        }
-        return listedHashes.size() == MAX_LISTED_HASHES;
+        hashes.set(hashValue(value) & indexMask);
     }
 
     /** Returns false only if {@code signature} has none of this instance's values. */

@@ -2,63 +2,89 @@ package io.callswitch.delivery.page;
 
 import io.callswitch.calls.json.EventJson;
 import io.callswitch.delivery.filter.EventMatcher;
+import io.callswitch.delivery.filter.FilterKeys;
 import io.callswitch.delivery.filter.IndexedField;
-import io.callswitch.delivery.filter.PageSummary;
 import io.callswitch.delivery.partition.Partition;
 import io.callswitch.feed.EventBatch;
 import io.callswitch.protocol.wire.WireMessage;
-import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** One or more consecutive events, in a form that filters can scan. */
-public abstract sealed class EventPage permits RenderedPage, CompactPage {
+/**
+ * One or more consecutive events, with the results that their readers share. An event that no reader selects stays
+ * encoded, and costs no object. Thread-safe.
+ */
+public final class EventPage {
     private final EventBatch batch;
-    private final Map<IndexedField, PageSummary> summariesByField = new ConcurrentHashMap<>();
 
+    /** Shared with the slices of this page. Element {@code firstIndex} is this page's first event. */
+    private final AtomicReferenceArray<@Nullable FeedEvent> events;
+
+    private final int firstIndex;
+
+    /** Not a monitor, because a contended one keeps its object alive in young collections; see journal/decisions/json-rendering.md. */
+    private final Lock renderingLock;
+
+    private final Map<IndexedField, long[]> signaturesByField = new ConcurrentHashMap<>();
+    private final Map<PageEncoder, byte[]> bytesByEncoder = new ConcurrentHashMap<>();
     private volatile @Nullable PageCalls calls;
 
-    EventPage(EventBatch batch) {
+    public EventPage(EventBatch batch) {
+        this(batch, new AtomicReferenceArray<>(batch.getEventCount()), 0, new ReentrantLock());
+    }
+
+    private EventPage(
+            EventBatch batch, AtomicReferenceArray<@Nullable FeedEvent> events, int firstIndex, Lock renderingLock) {
         this.batch = batch;
+        this.events = events;
+        this.firstIndex = firstIndex;
+        this.renderingLock = renderingLock;
     }
 
-    /** Does the page's expensive work now, so that a worker can do it instead of a delivery loop. */
-    public abstract void prepare();
-
-    abstract FeedEvent getEvent(int index, ScanBudget budget);
-
-    abstract long[] getSignatures(IndexedField field, ScanBudget budget);
-
-    /** Returns the indexes of the events that {@code matcher} matches, if {@link #prepare} has found them. */
-    @Nullable
-    IntList findPreparedMatches(EventMatcher matcher) {
-        return null;
+    public EventBatch getBatch() {
+        return batch;
     }
 
-    public final long getFirstOffset() {
+    public long getFirstOffset() {
         return batch.getFirstOffset();
     }
 
-    public final long getLastOffset() {
+    public long getLastOffset() {
         return batch.getLastOffset();
     }
 
-    public final int getEventCount() {
+    public int getEventCount() {
         return batch.getEventCount();
     }
 
-    public final long getByteCount() {
+    public long getByteCount() {
         return batch.countBytes();
     }
 
-    public final boolean containsOffset(long offset) {
+    public boolean containsOffset(long offset) {
         return offset >= getFirstOffset() && offset <= getLastOffset();
     }
 
+    /** Returns the events in ({@code afterOffset}, {@code throughOffset}], of which this page must have one. They are rendered once for both pages. */
+    public EventPage slice(long afterOffset, long throughOffset) {
+        EventBatch part = batch.sliceAfter(afterOffset).sliceThrough(throughOffset);
+        return part.getEventCount() == getEventCount()
+                ? this
+                : new EventPage(
+                        part, events, firstIndex + (int) (part.getFirstOffset() - getFirstOffset()), renderingLock);
+    }
+
     /** Threads may race to compute the result. */
-    public final PageCalls getCalls() {
+    public PageCalls getCalls() {
         PageCalls result = calls;
         if (result == null) {
             result = new PageCalls(this);
@@ -67,75 +93,86 @@ public abstract sealed class EventPage permits RenderedPage, CompactPage {
         return result;
     }
 
-    public final WireMessage getEncodedEvent(int index) {
-        return batch.wrapEvent(index, EventJson.MAX_FIELD_NUMBER);
+    public FeedEvent getEvent(int index) {
+        FeedEvent event = events.get(firstIndex + index);
+        if (event != null) {
+            return event;
+        }
+        var created = new FeedEvent(getFirstOffset() + index, batch.wrapEvent(index, EventJson.MAX_FIELD_NUMBER));
+        return Objects.requireNonNullElse(events.compareAndExchange(firstIndex + index, null, created), created);
+    }
+
+    public List<FeedEvent> listEvents() {
+        List<FeedEvent> list = new ArrayList<>(getEventCount());
+        for (int index = 0; index < getEventCount(); index++) {
+            list.add(getEvent(index));
+        }
+        return list;
+    }
+
+    /** The result is valid until the next use of {@code fieldIndex}, which is a result of {@link #createFieldIndex}. */
+    public WireMessage peekEvent(int index, int[] fieldIndex) {
+        FeedEvent event = events.get(firstIndex + index);
+        return event != null ? event.getEncoded() : batch.wrapEvent(index, fieldIndex);
+    }
+
+    public static int[] createFieldIndex() {
+        return WireMessage.createIndex(EventJson.MAX_FIELD_NUMBER);
+    }
+
+    /** Renders {@code selected}, which are events of this page. Loops that wake for the same page wait here, instead of repeating that work. */
+    public void renderEvents(List<FeedEvent> selected) {
+        renderingLock.lock();
+        try {
+            for (int index = 0; index < selected.size(); index++) {
+                var _ = selected.get(index).getJson();
+            }
+        } finally {
+            renderingLock.unlock();
+        }
+    }
+
+    /** The caller must not modify the result. */
+    public byte[] encodeOnce(PageEncoder encoder) {
+        return bytesByEncoder.computeIfAbsent(encoder, _ -> encoder.encodeEvents(listEvents()));
     }
 
     /**
-     * Passes the matching events of {@code partition} after {@code afterOffset} to {@code receiver}, until it declines one, {@code budget} is
-     * spent, or {@code limitOffset} or the end of the page is reached. Returns the last offset that was passed.
+     * Passes the matching events of {@code partition} after {@code afterOffset} to {@code receiver}, until it declines one,
+     * or {@code limitOffset} or the end of the page is reached. Returns the last offset that was passed.
      */
-    public final long scanEvents(
+    public long scanEvents(
             long afterOffset,
             long limitOffset,
             EventMatcher matcher,
             Partition partition,
-            ScanBudget budget,
             Predicate<FeedEvent> receiver) {
-
         int index = (int) (afterOffset + 1 - getFirstOffset());
         int endIndex = (int) (Math.min(limitOffset, getLastOffset()) + 1 - getFirstOffset());
-        IntList matches = findPreparedMatches(matcher);
-        if (matches != null) {
-            return getFirstOffset() + passMatches(matches, index, endIndex, partition, budget, receiver) - 1;
-        }
-        long[] signatures =
-                matcher.matchesAll() ? new long[getEventCount()] : getSignatures(matcher.getIndexedField(), budget);
-        if (!matcher.matchesAll()
-                && !matcher.mayHaveCandidate(summariesByField.computeIfAbsent(
-                        matcher.getIndexedField(), _ -> new PageSummary(signatures)))) {
-            index = Math.max(index, endIndex);
-        }
-        do {
-            int startIndex = index;
-            while (index < endIndex
-                    && !(matcher.isCandidate(signatures[index])
-                            && (matcher.followsLineage() || isInPartition(index, partition)))) {
-                index++;
-            }
-            budget.chargeScan(1, index - startIndex);
-            if (index < endIndex) {
-                FeedEvent event = getEvent(index, budget);
-                matcher.followEvent(event.getKeys());
-                if (matcher.matchesEvent(event.getKeys()) && isInPartition(index, partition) && !receiver.test(event)) {
+        long[] signatures = matcher.matchesAll() ? null : getSignatures(matcher.getIndexedField());
+        for (; index < endIndex; index++) {
+            if (signatures == null || matcher.isCandidate(signatures[index])) {
+                FeedEvent event = getEvent(index);
+                if (matcher.followsLineage()) {
+                    matcher.followEvent(event.getKeys());
+                }
+                if (partition.containsEvent(event)
+                        && (signatures == null || matcher.matchesEvent(event.getKeys()))
+                        && !receiver.test(event)) {
                     break;
                 }
-                index++;
             }
-        } while (index < endIndex && !budget.isSpent());
+        }
         return getFirstOffset() + index - 1;
     }
 
-    /** Returns the index of the first event that was not passed. */
-    private int passMatches(
-            IntList matches,
-            int startIndex,
-            int endIndex,
-            Partition partition,
-            ScanBudget budget,
-            Predicate<FeedEvent> receiver) {
-        budget.chargeScan(1, matches.size());
-        for (int position = 0; position < matches.size() && matches.getInt(position) < endIndex; position++) {
-            int index = matches.getInt(position);
-            if (index >= startIndex && isInPartition(index, partition) && !receiver.test(getEvent(index, budget))) {
-                return index;
-            }
-        }
-        return Math.max(startIndex, endIndex);
-    }
-
-    private boolean isInPartition(int index, Partition partition) {
-        return partition.hasAllShards()
-                || partition.containsShard(PageCalls.getShard(getCalls().getCallKey(index)));
+    private long[] getSignatures(IndexedField field) {
+        return signaturesByField.computeIfAbsent(field, _ -> {
+            int[] fieldIndex = createFieldIndex();
+            long[] signatures = new long[getEventCount()];
+            Arrays.setAll(
+                    signatures, index -> field.computeSignature(FilterKeys.fromEvent(peekEvent(index, fieldIndex))));
+            return signatures;
+        });
     }
 }

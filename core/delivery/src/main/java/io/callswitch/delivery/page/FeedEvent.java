@@ -7,11 +7,15 @@ import io.callswitch.protocol.proto.Event;
 import io.callswitch.protocol.wire.WireMessage;
 import org.jspecify.annotations.Nullable;
 
-/** An event that is ready to be matched and sent. Thread-safe. */
+/** An event that can be matched and sent. It is decoded and rendered only as far as a stream needs it. Thread-safe. */
 public final class FeedEvent {
+    private static final ThreadLocal<EventJson> RENDERER = ThreadLocal.withInitial(EventJson::new);
+
     private final long offset;
     private final WireMessage encoded;
-    private final byte[] json;
+
+    /** Threads may race to set it to equal values. */
+    private volatile byte @Nullable [] json;
 
     /** Threads may race to set it, which is safe because a record's fields are final. */
     private @Nullable FilterKeys keys;
@@ -19,10 +23,9 @@ public final class FeedEvent {
     /** Threads may race to set it to the same value. */
     private int shard = CallIds.INVALID;
 
-    public FeedEvent(long offset, WireMessage encoded, EventJson renderer) {
+    public FeedEvent(long offset, WireMessage encoded) {
         this.offset = offset;
         this.encoded = encoded;
-        json = renderer.renderEncodedEvent(offset, encoded);
     }
 
     public long getOffset() {
@@ -34,9 +37,19 @@ public final class FeedEvent {
         return encoded.parseMessage(Event.parser());
     }
 
+    /** Returns the size in the feed, which is about half of that of the JSON. */
+    public int getEncodedSize() {
+        return encoded.getSizeBytes();
+    }
+
     /** Returns the public JSON. The caller must not modify it. */
     public byte[] getJson() {
-        return json;
+        byte[] result = json;
+        if (result == null) {
+            result = RENDERER.get().renderEncodedEvent(offset, encoded);
+            json = result;
+        }
+        return result;
     }
 
     public int getShard() {
@@ -48,10 +61,6 @@ public final class FeedEvent {
         return result;
     }
 
-    public WireMessage getEncoded() {
-        return encoded;
-    }
-
     public FilterKeys getKeys() {
         FilterKeys result = keys;
         if (result == null) {
@@ -59,5 +68,9 @@ public final class FeedEvent {
             keys = result;
         }
         return result;
+    }
+
+    WireMessage getEncoded() {
+        return encoded;
     }
 }

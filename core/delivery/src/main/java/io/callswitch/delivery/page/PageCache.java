@@ -4,17 +4,16 @@ import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Pages by offset, up to a total size. It evicts the page that was added first. */
 public final class PageCache {
-    private final LongSupplier maxBytes;
+    private final long maxBytes;
     private final NavigableMap<Long, EventPage> pagesByFirstOffset = new TreeMap<>();
     private final LinkedHashSet<EventPage> pagesByAge = new LinkedHashSet<>();
     private long byteCount;
 
-    public PageCache(LongSupplier maxBytes) {
+    public PageCache(long maxBytes) {
         this.maxBytes = maxBytes;
     }
 
@@ -34,7 +33,7 @@ public final class PageCache {
             removePage(replaced);
         }
         byteCount += page.getByteCount();
-        while (byteCount > maxBytes.getAsLong() && !pagesByAge.isEmpty()) {
+        while (byteCount > maxBytes && !pagesByAge.isEmpty()) {
             removePage(pagesByAge.getFirst());
         }
         pagesByFirstOffset.put(page.getFirstOffset(), page);

@@ -23,8 +23,9 @@ public final class PageCalls {
 
     PageCalls(EventPage page) {
         callKeys = new long[page.getEventCount()];
+        int[] fieldIndex = EventPage.createFieldIndex();
         for (int index = 0; index < callKeys.length; index++) {
-            WireMessage event = page.getEncodedEvent(index);
+            WireMessage event = page.peekEvent(index, fieldIndex);
             callKeys[index] = parseKey(event.getString(Event.CALL_ID_FIELD_NUMBER));
             if (event.hasField(Event.SOURCES_FIELD_NUMBER)) {
                 successions.put(

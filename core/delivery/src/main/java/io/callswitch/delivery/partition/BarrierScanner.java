@@ -2,13 +2,10 @@ package io.callswitch.delivery.partition;
 
 import io.callswitch.delivery.DeliveryLoop;
 import io.callswitch.delivery.DeliverySettings;
-import io.callswitch.delivery.fanout.BacklogReader;
-import io.callswitch.delivery.fanout.CatchUp;
+import io.callswitch.delivery.fanout.PageScanner;
 import io.callswitch.delivery.filter.EventMatcher;
 import io.callswitch.delivery.page.EventPage;
 import io.callswitch.delivery.page.PageCalls;
-import io.callswitch.delivery.page.PageEncoder;
-import io.callswitch.delivery.page.ScanBudget;
 import io.callswitch.feed.Subscription;
 import io.callswitch.protocol.ErrorCode;
 import io.callswitch.protocol.Problem;
@@ -25,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * Finds the {@link Barriers} of one causal subscription for its streams on one loop. It reads the feed ahead of them, from the lowest cursor.
  * Every gateway derives the same barriers from its own replica, so the streams of one subscription exchange no messages.
  */
-final class BarrierScanner implements BacklogReader {
+final class BarrierScanner implements PageScanner {
     /** The limit on tracked calls and dependencies, as a multiple of {@link DeliverySettings#pauseAckedOffsets}. */
     private static final int ENTRY_LIMIT_FACTOR = 12;
 
@@ -42,7 +39,7 @@ final class BarrierScanner implements BacklogReader {
     /** Whether {@link #barriers} follows {@link LiveJoins}, and so no longer knows each call's last event. */
     private boolean usesLiveJoins;
 
-    /** False only while the scanner has a matcher and {@link CatchUp} does not hold it. */
+    /** False only while the scanner has a matcher and no group holds it. */
     private boolean reading = true;
 
     BarrierScanner(DeliveryLoop loop, Subscription subscription) {
@@ -59,7 +56,7 @@ final class BarrierScanner implements BacklogReader {
                         position,
                         created -> {
                             matcher = created;
-                            loop.getCatchUp().addReader(this);
+                            loop.getFanOut().addScanner(this);
                         },
                         this::onReadFailed);
     }
@@ -105,7 +102,7 @@ final class BarrierScanner implements BacklogReader {
                 successions.forEach(barriers::addLiveSuccession);
                 position = page.getLastOffset();
             } else {
-                readPage(page, new ScanBudget(loop.getContext().settings(), 1));
+                readPage(page);
             }
         }
         updateGates();
@@ -120,7 +117,7 @@ final class BarrierScanner implements BacklogReader {
                 barriers = createBarriers(loop, subscription);
             }
             reading = true;
-            loop.getCatchUp().addReader(this);
+            loop.getFanOut().addScanner(this);
         }
     }
 
@@ -135,11 +132,6 @@ final class BarrierScanner implements BacklogReader {
     }
 
     @Override
-    public @Nullable PageEncoder findPageEncoder() {
-        return null;
-    }
-
-    @Override
     public boolean continueReading() {
         reading = needsStoredPage();
         return reading;
@@ -147,14 +139,14 @@ final class BarrierScanner implements BacklogReader {
 
     /** Reads through the next event that closes a call, or else to the end of the page. */
     @Override
-    public void readPage(EventPage page, ScanBudget budget) {
+    public void readPage(EventPage page) {
         PageCalls calls = page.getCalls();
         int lastIndex = (int) (position + 1 - page.getFirstOffset());
         while (lastIndex < page.getEventCount() - 1 && calls.findSuccession(lastIndex) == null) {
             lastIndex++;
         }
         long lastOffset = page.getFirstOffset() + lastIndex;
-        LongList matches = scanMatches(page, lastOffset, budget);
+        LongList matches = scanMatches(page, lastOffset);
         PageCalls.Succession succession = position == lastOffset ? calls.findSuccession(lastIndex) : null;
         for (int index = 0; index < matches.size(); index++) {
             long offset = matches.getLong(index);
@@ -185,17 +177,17 @@ final class BarrierScanner implements BacklogReader {
     }
 
     /** Moves {@link #position} toward {@code lastOffset}, and returns the matching offsets that it has passed. */
-    private LongList scanMatches(EventPage page, long lastOffset, ScanBudget budget) {
+    private LongList scanMatches(EventPage page, long lastOffset) {
         EventMatcher filter = Objects.requireNonNull(matcher);
         LongList matches = new LongArrayList();
         if (filter.matchesAll()) {
-            budget.chargeScan(1 + (int) (lastOffset - position) / 2, 0);
+
             while (position < lastOffset) {
                 matches.add(++position);
             }
         } else {
             position = page.scanEvents(
-                    position, lastOffset, filter, Partition.ALL, budget, event -> matches.add(event.getOffset()));
+                    position, lastOffset, filter, Partition.ALL, event -> matches.add(event.getOffset()));
             if (filter.hasClosedCalls()) {
                 filter.forgetClosedCalls();
             }

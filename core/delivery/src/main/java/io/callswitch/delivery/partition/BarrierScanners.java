@@ -1,7 +1,7 @@
 package io.callswitch.delivery.partition;
 
 import io.callswitch.delivery.DeliveryLoop;
-import io.callswitch.delivery.page.RenderedPage;
+import io.callswitch.delivery.page.EventPage;
 import io.callswitch.feed.Subscription;
 import io.callswitch.feed.SubscriptionKey;
 import java.util.LinkedHashMap;
@@ -30,12 +30,16 @@ public final class BarrierScanners {
         scanners.computeIfPresent(gate.getSubscriptionKey(), (_, scanner) -> scanner.removeGate(gate) ? null : scanner);
     }
 
-    public void scanLivePages(List<RenderedPage> pages) {
+    public boolean isEmpty() {
+        return scanners.isEmpty();
+    }
+
+    public void scanLivePages(List<EventPage> pages) {
         if (scanners.isEmpty()) {
             joins = null;
             return;
         }
-        for (RenderedPage page : pages) {
+        for (EventPage page : pages) {
             if (joins == null || joins.getEndOffset() + 1 != page.getFirstOffset()) {
                 joins = new LiveJoins(page.getFirstOffset() - 1);
             }

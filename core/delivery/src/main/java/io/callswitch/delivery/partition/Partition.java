@@ -3,8 +3,6 @@ package io.callswitch.delivery.partition;
 import io.callswitch.delivery.page.FeedEvent;
 import io.callswitch.feed.Partitioning;
 import io.callswitch.feed.Subscription;
-import java.util.ArrayList;
-import java.util.List;
 
 /** The part of the feed's calls that one stream receives. */
 public record Partition(Partitioning partitioning, int index) {
@@ -24,16 +22,7 @@ public record Partition(Partitioning partitioning, int index) {
         return partitioning.selectPartition(shard) == index;
     }
 
-    public List<FeedEvent> selectEvents(List<FeedEvent> events) {
-        if (hasAllShards()) {
-            return events;
-        }
-        List<FeedEvent> selected = new ArrayList<>();
-        for (FeedEvent event : events) {
-            if (containsShard(event.getShard())) {
-                selected.add(event);
-            }
-        }
-        return selected;
+    public boolean containsEvent(FeedEvent event) {
+        return hasAllShards() || containsShard(event.getShard());
     }
 }

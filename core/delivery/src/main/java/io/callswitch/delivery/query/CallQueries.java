@@ -139,11 +139,12 @@ public final class CallQueries {
     }
 
     private static Journal renderJournal(JournalPage page) {
-        var renderer = new EventJson();
+
         List<FeedEvent> events = page.entries().stream()
                 .map(entry -> new FeedEvent(
-                        entry.offset(), WireMessage.wrapContent(entry.event(), EventJson.MAX_FIELD_NUMBER), renderer))
+                        entry.offset(), WireMessage.wrapContent(entry.event(), EventJson.MAX_FIELD_NUMBER)))
                 .toList();
+        events.forEach(FeedEvent::getJson);
         return new Journal(events, page.hasMore(), page.truncated(), page.successors());
     }
 

@@ -4,11 +4,6 @@ import io.callswitch.delivery.DeliveryLoop;
 import io.callswitch.delivery.DeliveryMetrics;
 import io.callswitch.delivery.balance.StreamCost;
 import io.callswitch.delivery.filter.EventMatcher;
-import io.callswitch.delivery.page.EventPage;
-import io.callswitch.delivery.page.FeedEvent;
-import io.callswitch.delivery.page.PageEncoder;
-import io.callswitch.delivery.page.RenderedPage;
-import io.callswitch.delivery.page.ScanBudget;
 import io.callswitch.delivery.partition.Partition;
 import io.callswitch.delivery.partition.PartitionGate;
 import io.callswitch.delivery.subscription.AckedOffsets;
@@ -22,12 +17,9 @@ import io.callswitch.feed.proto.Filter;
 import io.callswitch.protocol.ErrorCode;
 import io.callswitch.protocol.Problem;
 import io.callswitch.runtime.Scheduler;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/**
- * One consumer's position in the feed. It holds no events: a stream that is behind reads them again.
- */
+/** One consumer's stream, from its request to its end. Its {@link StreamReader} sends the events. */
 public final class EventStream {
 
     private static final long SOCKET_CHECK_DELAY_MICROS = 250_000;
@@ -37,27 +29,18 @@ public final class EventStream {
     private final StreamRequest request;
     private final StreamSink sink;
     private final StreamCost cost = new StreamCost();
-    private final UnmatchedRanges unmatchedRanges = new UnmatchedRanges(this::getScannedOffset);
-    private final StreamBacklogReader backlogReader;
+    private final StreamReader reader;
     private final SubscriptionFollower follower;
     private final HeartbeatTimer heartbeatTimer;
 
     private volatile StreamState state = StreamState.OPENING;
     private volatile boolean socketBlocked;
     private volatile long startOffset = Long.MAX_VALUE;
-    private volatile long lastSentOffset;
+
     private volatile @Nullable PartitionGate gate;
     private Partition partition = Partition.ALL;
     private boolean closedByConsumer = true;
-    private EventMatcher matcher = new EventMatcher(Filter.getDefaultInstance());
-    private AckedOffsets acked = AckedOffsets.NONE;
-
-    /** Every offset up to here is sent, acknowledged or filtered out. While LIVE, so is the fan-out's offset. */
-    private long position;
-
     private long consumerEpoch;
-
-    private boolean hasSentEvent;
     private boolean socketCheckScheduled;
     private @Nullable Runnable releaseFilter;
 
@@ -67,7 +50,7 @@ public final class EventStream {
         this.request = request;
         this.sink = sink;
         heartbeatTimer = new HeartbeatTimer(loop.getScheduler(), request.heartbeatMicros(), this::sendHeartbeat);
-        backlogReader = new StreamBacklogReader(loop, this, request);
+        reader = new StreamReader(loop, this, request, sink);
         follower = new SubscriptionFollower(loop, this, sink);
     }
 
@@ -75,7 +58,7 @@ public final class EventStream {
     public void onWritable() {
         socketBlocked = false;
         if (state == StreamState.BLOCKED) {
-            startCatchUp();
+            reader.rejoinGroup();
         }
     }
 
@@ -97,10 +80,6 @@ public final class EventStream {
 
     public Scheduler getScheduler() {
         return loop.getScheduler();
-    }
-
-    public EventMatcher getMatcher() {
-        return matcher;
     }
 
     public Partition getPartition() {
@@ -127,31 +106,15 @@ public final class EventStream {
     }
 
     public UnmatchedRanges getUnmatchedRanges() {
-        return unmatchedRanges;
+        return reader.getUnmatchedRanges();
     }
 
     public StreamCost getCost() {
         return cost;
     }
 
-    StreamBacklogReader getBacklogReader() {
-        return backlogReader;
-    }
-
-    long getPosition() {
-        return position;
-    }
-
-    void setPosition(long position) {
-        this.position = position;
-    }
-
-    long getAckedCursor() {
-        return acked.cursor();
-    }
-
-    boolean hasSentEvent() {
-        return hasSentEvent;
+    StreamReader getReader() {
+        return reader;
     }
 
     /** Returns the offset after which the stream started, or {@code Long.MAX_VALUE} before its start. Thread-safe. */
@@ -161,7 +124,7 @@ public final class EventStream {
 
     /** Returns 0 before the first event. Thread-safe. */
     public long getLastSentOffset() {
-        return lastSentOffset;
+        return reader.getLastSentOffset();
     }
 
     /** Returns whether the stream is live, or is behind and waits only for this gateway. */
@@ -222,8 +185,8 @@ public final class EventStream {
     }
 
     public void onLimitChanged() {
-        if (state == StreamState.AT_BARRIER && position < getBarrierLimit()) {
-            startCatchUp();
+        if (state == StreamState.AT_BARRIER && reader.getPosition() < getBarrierLimit()) {
+            reader.rejoinGroup();
         }
     }
 
@@ -231,17 +194,16 @@ public final class EventStream {
         if (isClosed()) {
             return;
         }
-        this.matcher = matcher;
+
         this.consumerEpoch = consumerEpoch;
-        position = afterOffset;
+
         startOffset = afterOffset;
-        unmatchedRanges.recordPossibleMatch(afterOffset);
-        if (consumerEpoch != 0 && !sendsAllEvents()) {
-            loop.getContext().unmatchedRanges().addRanges(consumerEpoch, getScheduler(), unmatchedRanges);
+        reader.startAfter(matcher, afterOffset);
+        if (consumerEpoch != 0 && !reader.sendsAllEvents()) {
+            loop.getContext().unmatchedRanges().addRanges(consumerEpoch, getScheduler(), getUnmatchedRanges());
         }
         sink.sendReady(consumerEpoch, afterOffset);
         heartbeatTimer.restart();
-        startCatchUp();
     }
 
     public void closeWithProblem(Problem problem) {
@@ -264,12 +226,11 @@ public final class EventStream {
         close();
     }
 
-    void restartAtPosition(EventMatcher newMatcher) {
+    void restartAfter(EventMatcher matcher, long afterOffset) {
         if (state == StreamState.OPENING) {
-            start(newMatcher, 0, position);
-        } else {
-            matcher = newMatcher;
-            loop.getCatchUp().addReader(backlogReader);
+            start(matcher, 0, afterOffset);
+        } else if (!isClosed()) {
+            reader.startAfter(matcher, afterOffset);
         }
     }
 
@@ -285,49 +246,27 @@ public final class EventStream {
     }
 
     public void setAckedOffsets(AckedOffsets acked) {
-        boolean wasAtAckLimit = isAtAckLimit();
-        this.acked = acked;
-        if (acked.getHighestOffset() > getScannedOffset()) {
-            unmatchedRanges.recordPossibleMatch(acked.getHighestOffset());
-        }
-        if (acked.expired() && isAtAckLimit()) {
+        boolean wasAtAckLimit = reader.isAtAckLimit();
+        reader.setAckedOffsets(acked);
+        if (acked.expired() && reader.isAtAckLimit()) {
             // An acknowledgment of a call cannot find an expired event, so the pause would never end.
             closeWithProblem(new Problem(
                     ErrorCode.CURSOR_EXPIRED,
                     "Retention has removed unacknowledged events after the cursor " + acked.cursor() + "."));
-        } else if ((state == StreamState.BLOCKED && wasAtAckLimit) || (state == StreamState.LIVE && isAtAckLimit())) {
-            startCatchUp();
+        } else if ((state == StreamState.BLOCKED && wasAtAckLimit)
+                || (state == StreamState.LIVE && reader.isAtAckLimit())) {
+            reader.rejoinGroup();
         }
     }
 
-    /**
-     * Sends the matching events of a live fan-out. Returns false, having sent nothing, if the sink is full or one of them must wait at a barrier.
-     *
-     * @param sharedPages all pages of the fan-out if an unfiltered stream should send their encodings, and otherwise none
-     */
-    public boolean trySendLiveEvents(List<FeedEvent> events, List<RenderedPage> sharedPages, long nowMicros) {
-        if (!sink.isWritable() || events.getLast().getOffset() > getBarrierLimit()) {
-            return false;
-        }
-        if (events.getFirst().getOffset() <= Math.max(position, acked.getHighestOffset())) {
-            sendEvents(events.stream().filter(this::isUnsent).toList(), nowMicros);
-        } else if (sharedPages.isEmpty() || !sendsAllEvents()) {
-            sendEvents(events, nowMicros);
-        } else {
-            sendPages(events, sharedPages, nowMicros);
-            loop.getFanOut().recordEncoder(sink.getEncoder());
-        }
-        position = Math.max(position, events.getLast().getOffset());
-        return true;
+    void blockOnSocket() {
+        setState(StreamState.BLOCKED);
+        socketBlocked = true;
     }
 
-    /** Makes the stream read from its own position. It must not be CATCHING_UP already. */
-    public void startCatchUp() {
-        setState(StreamState.CATCHING_UP);
-        loop.getCatchUp().addReader(backlogReader);
-    }
-
-    private void setState(StreamState next) {
+    /** Every change of the state takes the stream out of its group. */
+    void setState(StreamState next) {
+        reader.leaveGroup();
         switch (state) {
             case OPENING, CATCHING_UP -> addStartingStreams(-1);
             case STANDBY, AT_BARRIER -> {}
@@ -335,19 +274,16 @@ public final class EventStream {
                 metrics.blockedStreams.decrement();
                 socketBlocked = false;
             }
-            case LIVE -> {
-                position = getScannedOffset();
-                loop.getFanOut().removeStream(this);
-            }
+            case LIVE -> metrics.liveStreams.decrement();
             case CLOSED -> throw new IllegalStateException("A closed stream cannot become " + next);
         }
         if (gate != null) {
-            loop.getFanOut().addDelayedStreams(Boolean.compare(next.isDelayed(), state.isDelayed()));
+
             gate.scheduleAckRequest();
         }
         state = next;
         if (next == StreamState.LIVE) {
-            loop.getFanOut().addStream(this);
+            metrics.liveStreams.increment();
         } else if (next == StreamState.BLOCKED) {
             metrics.blockedStreams.increment();
         } else if (next == StreamState.CATCHING_UP) {
@@ -360,56 +296,21 @@ public final class EventStream {
     }
 
     public long getScannedOffset() {
-        return state == StreamState.LIVE ? Math.max(position, loop.getFanOut().getOffset()) : position;
+        return reader.getScannedOffset();
     }
 
-    boolean sendsAllEvents() {
-        return matcher.matchesAll() && partition.hasAllShards();
-    }
-
-    private long getBarrierLimit() {
+    long getBarrierLimit() {
         return gate == null ? Long.MAX_VALUE : gate.getLimitOffset();
     }
 
-    private boolean isUnsent(FeedEvent event) {
-        return event.getOffset() > position && !acked.containsOffset(event.getOffset());
-    }
-
-    private boolean isAtAckLimit() {
-        return acked.aboveCursor().size() >= loop.getContext().settings().pauseAckedOffsets();
-    }
-
-    /** At the limit, the offsets below the highest acknowledged one are still sent: the cursor cannot move otherwise. */
-    private long getAckLimit() {
-        return isAtAckLimit() ? acked.getHighestOffset() : Long.MAX_VALUE;
-    }
-
-    void sendEvents(List<FeedEvent> events, long nowMicros) {
-        if (!events.isEmpty()) {
-            sink.sendEvents(events);
-            recordSend(events, nowMicros);
-        }
-    }
-
-    void sendPages(List<FeedEvent> events, List<RenderedPage> pages, long nowMicros) {
-        PageEncoder encoder = sink.getEncoder();
-        sink.sendEncodedEvents(
-                events, pages.stream().map(page -> page.encodeOnce(encoder)).toList());
-        recordSend(events, nowMicros);
-    }
-
-    private void recordSend(List<FeedEvent> events, long nowMicros) {
-        int eventCount = events.size();
-        lastSentOffset = events.getLast().getOffset();
-        unmatchedRanges.recordPossibleMatch(lastSentOffset);
+    void onEventsSent(int eventCount, long nowMicros) {
         if (gate != null) {
             gate.scheduleAckRequest();
         }
-        hasSentEvent = true;
+
         cost.recordEvents(eventCount);
         heartbeatTimer.recordSend(nowMicros);
-        metrics.deliveredEvents.add(eventCount);
-        metrics.writes.increment();
+
         scheduleSocketCheck();
     }
 
@@ -428,7 +329,7 @@ public final class EventStream {
         if (sink.isWritable() && isStandby()) {
             sink.sendStandby();
         } else if (sink.isWritable()) {
-            unmatchedRanges.recordAnnouncement();
+            getUnmatchedRanges().recordAnnouncement();
             sink.sendHeartbeat(getScannedOffset());
         }
         advanceCursorIfPaused();
@@ -436,45 +337,10 @@ public final class EventStream {
 
     /** A gateway may have failed between saving an acknowledgment and moving the cursor, and the consumer has no more to send. */
     private void advanceCursorIfPaused() {
-        if (isAtAckLimit() && !sendsAllEvents() && request.source() instanceof StreamRequest.Durable durable) {
+        if (reader.isAtAckLimit()
+                && !reader.sendsAllEvents()
+                && request.source() instanceof StreamRequest.Durable durable) {
             loop.acknowledge(durable.key(), new Acknowledgment.CursorCheck(consumerEpoch), _ -> {});
         }
-    }
-
-    /** Leaves CATCHING_UP if the stream needs no further page or cannot send one. Returns whether it still catches up. */
-    boolean continueCatchUp() {
-        if (isClosed()) {
-            return false;
-        }
-        if (position >= loop.getFanOut().getOffset() && !isAtAckLimit()) {
-            setState(StreamState.LIVE);
-        } else if (position >= getAckLimit()) {
-            metrics.ackPauses.increment();
-            setState(StreamState.BLOCKED);
-        } else if (!sink.isWritable()) {
-            metrics.blocks.increment();
-            setState(StreamState.BLOCKED);
-            socketBlocked = true;
-        } else if (position >= getBarrierLimit()) {
-            setState(StreamState.AT_BARRIER);
-        }
-        return state == StreamState.CATCHING_UP;
-    }
-
-    /** Moves the position through {@code page} as far as {@code budget} and the limits allow, and adds the unsent events to {@code matches}. */
-    void scanPage(EventPage page, ScanBudget budget, List<FeedEvent> matches) {
-        position = page.scanEvents(
-                position, Math.min(getAckLimit(), getBarrierLimit()), matcher, partition, budget, event -> {
-                    unmatchedRanges.recordPossibleMatch(event.getOffset());
-                    if (isUnsent(event)) {
-                        matches.add(event);
-                        budget.chargeSend(event.getJson().length);
-                    }
-                    return true;
-                });
-    }
-
-    boolean needsWholePage(EventPage page) {
-        return sendsAllEvents() && page.getFirstOffset() > Math.max(position, acked.getHighestOffset());
     }
 }

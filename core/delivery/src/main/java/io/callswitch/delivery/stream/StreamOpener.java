@@ -174,8 +174,8 @@ public final class StreamOpener {
                 application,
                 subscription.filter(),
                 afterOffset,
-                matcher -> loop.getCatchUp()
-                        .addReader(new MatchSearch(
+                matcher -> loop.getFanOut()
+                        .addScanner(new MatchSearch(
                                 application,
                                 matcher,
                                 Partition.of(subscription),
@@ -277,7 +277,7 @@ public final class StreamOpener {
                 filter,
                 afterOffset,
                 matcher -> stream.start(matcher, consumerEpoch, afterOffset),
-                problem -> stream.getBacklogReader().recoverFromExpiry(problem, this::refuseStream));
+                problem -> stream.getReader().recoverFromExpiry(problem, this::refuseStream));
     }
 
     /** A connect with an unknown outcome is safe to repeat, and an {@code EventSource} retries only a refusal. */

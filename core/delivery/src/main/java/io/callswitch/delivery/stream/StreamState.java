@@ -11,10 +11,10 @@ import io.callswitch.delivery.partition.PartitionGate;
  * STANDBY     -> CATCHING_UP  it has taken the partition
  * CATCHING_UP -> AT_BARRIER   its next event may depend on another partition
  * AT_BARRIER  -> CATCHING_UP  its {@link PartitionGate} has a higher limit
- * CATCHING_UP -> LIVE         it has reached the fan-out's offset
+ * CATCHING_UP -> LIVE         it has joined the live group
  * CATCHING_UP -> BLOCKED      the sink is full, or too many offsets above the cursor are acknowledged
  * BLOCKED     -> CATCHING_UP  that has changed
- * LIVE        -> CATCHING_UP  it has missed a fan-out
+ * LIVE        -> CATCHING_UP  its sink or a limit has refused an event
  * any         -> CLOSED
  * </pre>
  */
@@ -25,9 +25,5 @@ enum StreamState {
     AT_BARRIER,
     BLOCKED,
     LIVE,
-    CLOSED;
-
-    boolean isDelayed() {
-        return this == CATCHING_UP || this == AT_BARRIER;
-    }
+    CLOSED
 }

@@ -1,8 +1,7 @@
 package io.callswitch.delivery.subscription;
 
 import io.callswitch.delivery.LoopContext;
-import io.callswitch.delivery.fanout.CatchUp;
-import io.callswitch.delivery.fanout.LiveFanOut;
+import io.callswitch.delivery.fanout.FanOut;
 import io.callswitch.feed.Subscription;
 import io.callswitch.feed.SubscriptionKey;
 import io.callswitch.protocol.ErrorCode;
@@ -46,8 +45,7 @@ public final class Acknowledger {
             ErrorCode.INVALID_REQUEST, ErrorCode.CURSOR_EXPIRED, ErrorCode.REQUEST_TOO_LARGE, ErrorCode.OVERLOADED);
 
     private final LoopContext context;
-    private final LiveFanOut fanOut;
-    private final CatchUp catchUp;
+    private final FanOut fanOut;
     private final TokenBucket saveTokens;
     private final SharedBudget<String> budget = new SharedBudget<>();
 
@@ -79,10 +77,10 @@ public final class Acknowledger {
         }
     }
 
-    public Acknowledger(LoopContext context, LiveFanOut fanOut, CatchUp catchUp) {
+    public Acknowledger(LoopContext context, FanOut fanOut) {
         this.context = context;
         this.fanOut = fanOut;
-        this.catchUp = catchUp;
+
         saveTokens = new TokenBucket(BURST_SAVE_COUNT, MICROS_PER_SECOND / SAVES_PER_SECOND);
     }
 
@@ -154,7 +152,7 @@ public final class Acknowledger {
         long epoch = queue.requests.getFirst().acknowledgment().consumerEpoch();
         List<Request> batch = new ArrayList<>();
         var saver = new AcknowledgmentSaver(
-                context.feedClient(), catchUp, queue.key, epoch, result -> finishSave(queue, batch, result));
+                context.feedClient(), fanOut, queue.key, epoch, result -> finishSave(queue, batch, result));
         while (batch.size() < queue.maxBatchSize
                 && !queue.requests.isEmpty()
                 && queue.requests.getFirst().acknowledgment().consumerEpoch() == epoch) {

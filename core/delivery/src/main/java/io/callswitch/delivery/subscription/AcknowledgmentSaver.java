@@ -3,7 +3,7 @@ package io.callswitch.delivery.subscription;
 import com.google.protobuf.ByteString;
 import io.callswitch.calls.json.EventJson;
 import io.callswitch.delivery.FeedClient;
-import io.callswitch.delivery.fanout.CatchUp;
+import io.callswitch.delivery.fanout.FanOut;
 import io.callswitch.delivery.filter.EventMatcher;
 import io.callswitch.delivery.filter.FilterKeys;
 import io.callswitch.delivery.filter.Filters;
@@ -29,7 +29,7 @@ import java.util.function.Predicate;
 /** Saves acknowledgments as one operation, and moves a cursor over the filtered-out offsets between acknowledged ones. */
 final class AcknowledgmentSaver {
     private final FeedClient feedClient;
-    private final CatchUp catchUp;
+    private final FanOut fanOut;
     private final SubscriptionKey key;
     private final long consumerEpoch;
     private final Consumer<Result<Subscription>> callback;
@@ -48,12 +48,12 @@ final class AcknowledgmentSaver {
 
     AcknowledgmentSaver(
             FeedClient feedClient,
-            CatchUp catchUp,
+            FanOut fanOut,
             SubscriptionKey key,
             long consumerEpoch,
             Consumer<Result<Subscription>> callback) {
         this.feedClient = feedClient;
-        this.catchUp = catchUp;
+        this.fanOut = fanOut;
         this.key = key;
         this.consumerEpoch = consumerEpoch;
         this.callback = callback;
@@ -180,7 +180,7 @@ final class AcknowledgmentSaver {
                 key.application(),
                 filter,
                 acked.cursor(),
-                matcher -> catchUp.addReader(new MatchSearch(
+                matcher -> fanOut.addScanner(new MatchSearch(
                         key.application(),
                         matcher,
                         partition,

@@ -1,19 +1,16 @@
 package io.callswitch.delivery.subscription;
 
-import io.callswitch.delivery.fanout.BacklogReader;
+import io.callswitch.delivery.fanout.PageScanner;
 import io.callswitch.delivery.filter.EventMatcher;
 import io.callswitch.delivery.page.EventPage;
-import io.callswitch.delivery.page.PageEncoder;
-import io.callswitch.delivery.page.ScanBudget;
 import io.callswitch.delivery.partition.Partition;
 import io.callswitch.protocol.Problem;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
-import org.jspecify.annotations.Nullable;
 
 /** Finds how far the feed has no unacknowledged event that matches a filter. */
-public final class MatchSearch implements BacklogReader {
+public final class MatchSearch implements PageScanner {
     private final String application;
     private final EventMatcher matcher;
     private final Partition partition;
@@ -59,11 +56,6 @@ public final class MatchSearch implements BacklogReader {
     }
 
     @Override
-    public @Nullable PageEncoder findPageEncoder() {
-        return null;
-    }
-
-    @Override
     public boolean continueReading() {
         if (isCancelled.getAsBoolean()) {
             return false;
@@ -76,8 +68,8 @@ public final class MatchSearch implements BacklogReader {
     }
 
     @Override
-    public void readPage(EventPage page, ScanBudget budget) {
-        position = page.scanEvents(position, limitOffset, matcher, partition, budget, event -> {
+    public void readPage(EventPage page) {
+        position = page.scanEvents(position, limitOffset, matcher, partition, event -> {
             if (acked.containsOffset(event.getOffset())) {
                 return true;
             }

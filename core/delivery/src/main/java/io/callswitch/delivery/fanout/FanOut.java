@@ -1,0 +1,250 @@
+package io.callswitch.delivery.fanout;
+
+import io.callswitch.delivery.DeliveryMetrics;
+import io.callswitch.delivery.LoopContext;
+import io.callswitch.delivery.page.EventPage;
+import io.callswitch.delivery.page.RecentPages;
+import io.callswitch.delivery.partition.BarrierScanners;
+import io.callswitch.delivery.stream.StreamReader;
+import io.callswitch.protocol.Problem;
+import io.callswitch.runtime.CycleEndTask;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.atomic.AtomicBoolean;
+
+/**
+ * Sends the feed to the streams of one loop, in {@link ReaderGroup}s. The live group goes first in each cycle, and the
+ * {@link LaggingGroups} then get a bounded allowance.
+ *
+ * <p>Each commit of the feed starts a fan-out of the live group, which ends at the offset that the feed had at its start. The
+ * commits that arrive meanwhile share the next one. A loop that is short of time therefore keeps its live group, and makes
+ * fewer and larger writes.
+ */
+public final class FanOut {
+    /** The longest time for which lagging groups delay a fan-out, in turns. */
+    private static final int MAX_TURNS_PER_CYCLE = 10;
+
+    /** Lagging groups may read at least this many times as fast as the feed grows, however long the cycles are. */
+    private static final int MIN_CATCH_UP_RATIO = 3;
+
+    /** While the live group is behind, it gets this many times as much time as all the others. */
+    private static final int LIVE_PRIORITY_RATIO = 4;
+
+    private static final int BUSY_READER_COUNT = 24;
+    private static final long BUSY_DURATION_MICROS = 100_000;
+
+    private final LoopContext context;
+    private final RecentPages recentPages;
+    private final PageLoader loader;
+    private final PageLoader.Lane liveLane = new PageLoader.Lane(/* readsAhead= */ true);
+    private final ReaderGroup liveGroup;
+    private final LaggingGroups laggingGroups;
+    private final BarrierScanners scanners = new BarrierScanners();
+    private final CycleEndTask runTask;
+    private final AtomicBoolean runSubmitted = new AtomicBoolean();
+
+    /** Readers join between steps, because a step can make a stream ready. */
+    private final Queue<Runnable> pendingJoins = new ArrayDeque<>();
+
+    private boolean hasStreams;
+    private boolean running;
+
+    /** The offset at which the running fan-out ends. */
+    private long fanOutEndOffset;
+
+    private long previousTotalBytes;
+
+    /** Whether commits wake the loop. */
+    private volatile boolean active;
+
+    private volatile long sentOffset;
+    private volatile long busyUntilMicros = Long.MIN_VALUE;
+
+    public FanOut(LoopContext context, RecentPages recentPages) {
+        this.context = context;
+        this.recentPages = recentPages;
+        loader = new PageLoader(context, recentPages, new PageLoader.Listener() {
+            @Override
+            public void onPagesLoaded() {
+                requestRun();
+            }
+
+            @Override
+            public void onReadFailed(long afterOffset, Problem problem) {
+                failGroups(afterOffset, problem);
+            }
+        });
+        liveGroup = new ReaderGroup(context, recentPages.getEndOffset(), /* live= */ true, /* application= */ "");
+        laggingGroups = new LaggingGroups(context, liveGroup, loader);
+        runTask = new CycleEndTask(context.scheduler(), this::runCycle);
+    }
+
+    /** Returns the last offset that the live group has matched. */
+    public long getOffset() {
+        return active ? liveGroup.getOffset() : recentPages.getEndOffset();
+    }
+
+    /** Returns the last offset that was sent to all live streams. Thread-safe. */
+    public long getSentOffset() {
+        return active ? sentOffset : recentPages.getEndOffset();
+    }
+
+    /** Returns whether a recent cycle ended with many lagging readers. Thread-safe. */
+    public boolean isBusy() {
+        return context.scheduler().getMonotonicMicros() < busyUntilMicros;
+    }
+
+    public BarrierScanners getScanners() {
+        return scanners;
+    }
+
+    public void setHasStreams(boolean hasStreams) {
+        this.hasStreams = hasStreams;
+        requestRun();
+    }
+
+    /** Adds {@code reader} to a group later in this cycle, if it can read then. */
+    public void addStream(StreamReader reader) {
+        pendingJoins.add(() -> {
+            if (reader.prepareToJoin(liveGroup.getOffset())) {
+                selectGroup(reader.getPosition(), reader.getApplication()).addReader(reader);
+            }
+        });
+        requestRun();
+    }
+
+    /** Adds {@code scanner}, and calls none of its methods before returning. */
+    public void addScanner(PageScanner scanner) {
+        pendingJoins.add(() -> {
+            if (scanner.continueReading()) {
+                selectGroup(scanner.getPosition(), scanner.getApplication()).addScanner(scanner);
+            }
+        });
+        requestRun();
+    }
+
+    /** Reports that {@link RecentPages} has a new end. Thread-safe. */
+    void onFeedAdvanced() {
+        if (active) {
+            submitRun();
+        }
+    }
+
+    /** Reports that the feed has skipped offsets or replaced events. Thread-safe. */
+    void onFeedRestarted() {
+        context.scheduler().execute(loader::clearCache);
+        onFeedAdvanced();
+    }
+
+    private void requestRun() {
+        if (!active) {
+            skipToEnd();
+            active = true;
+        }
+        if (!running) {
+            runTask.requestRun();
+        }
+    }
+
+    /** The run is in the next cycle, so that the sockets are flushed before it. */
+    private void submitRun() {
+        if (!runSubmitted.getAndSet(true)) {
+            context.scheduler().execute(() -> {
+                runSubmitted.set(false);
+                requestRun();
+            });
+        }
+    }
+
+    private void skipToEnd() {
+        liveGroup.skipTo(recentPages.getEndOffset());
+        fanOutEndOffset = liveGroup.getOffset();
+        sentOffset = liveGroup.getOffset();
+    }
+
+    private ReaderGroup selectGroup(long position, String application) {
+        return position >= liveGroup.getOffset() ? liveGroup : laggingGroups.obtainGroup(position, application);
+    }
+
+    private void runCycle() {
+        running = true;
+        addPendingReaders();
+        WorkBudget liveWork = WorkBudget.createUnlimited();
+        boolean advanced = advanceLiveGroup(liveWork);
+        long allowanceMicros = takeAllowance(liveWork, advanced);
+        boolean liveGroupReady = advanced && liveGroup.getOffset() < recentPages.getEndOffset();
+        scanners.resumeReading();
+        addPendingReaders();
+        boolean laggingGroupsReady = !laggingGroups.isEmpty() && laggingGroups.serveGroups(allowanceMicros);
+        if (!laggingGroups.isEmpty() && laggingGroups.countReaders() >= BUSY_READER_COUNT) {
+            busyUntilMicros = context.scheduler().getMonotonicMicros() + BUSY_DURATION_MICROS;
+        }
+        active = hasStreams || !liveGroup.isEmpty() || !laggingGroups.isEmpty() || !pendingJoins.isEmpty();
+        running = false;
+        if (liveGroupReady || laggingGroupsReady || !pendingJoins.isEmpty()) {
+            submitRun();
+        }
+    }
+
+    private void addPendingReaders() {
+        for (Runnable join = pendingJoins.poll(); join != null; join = pendingJoins.poll()) {
+            join.run();
+        }
+    }
+
+    /** Makes one step, and returns whether it had any page. */
+    private boolean advanceLiveGroup(WorkBudget budget) {
+        if (liveGroup.isEmpty() && scanners.isEmpty()) {
+            skipToEnd();
+            return false;
+        }
+        long endOffset = recentPages.getEndOffset();
+        if (fanOutEndOffset <= liveGroup.getOffset()) {
+            fanOutEndOffset = endOffset;
+        }
+        List<EventPage> pages = loader.takePages(liveGroup, endOffset, liveLane);
+        if (!pages.isEmpty()) {
+            scanners.scanLivePages(pages);
+            liveGroup.matchPages(pages, budget);
+            // Runs after the sinks' own end-of-cycle tasks, which write to the sockets.
+            context.scheduler().runAfterFlush(() -> pages.forEach(this::recordLatency));
+        }
+        if (liveGroup.getOffset() < fanOutEndOffset) {
+            liveGroup.sendDueEvents(budget);
+        } else if (!pages.isEmpty()) {
+            liveGroup.sendAllEvents(budget);
+            context.metrics().fanOuts.increment();
+        }
+        if (!liveGroup.hasPendingEvents()) {
+            sentOffset = liveGroup.getOffset();
+        }
+        return !pages.isEmpty();
+    }
+
+    /** Returns the time for the lagging groups  in this cycle. On a saturated loop, it is at least half of all. */
+    private long takeAllowance(WorkBudget liveWork, boolean liveGroupAdvanced) {
+        long newBytes = recentPages.getTotalBytes() - previousTotalBytes;
+        previousTotalBytes += newBytes;
+        long turnMicros = context.settings().turnMicros();
+        if (liveGroupAdvanced && liveGroup.getOffset() < fanOutEndOffset) {
+            return Math.ceilDiv(liveWork.getUsedMicros(), LIVE_PRIORITY_RATIO);
+        }
+        long catchUpMicros = MIN_CATCH_UP_RATIO * newBytes / WorkBudget.RENDERED_BYTES_PER_MICROSECOND;
+        return Math.clamp(liveWork.getUsedMicros() + catchUpMicros, turnMicros, MAX_TURNS_PER_CYCLE * turnMicros);
+    }
+
+    private void failGroups(long afterOffset, Problem problem) {
+        laggingGroups.findGroupsAt(afterOffset).forEach(group -> group.failReaders(problem, this::addScanner));
+        if (liveGroup.getOffset() == afterOffset) {
+            liveGroup.failReaders(problem, this::addScanner);
+            skipToEnd();
+        }
+        requestRun();
+    }
+
+    private void recordLatency(EventPage page) {
+        DeliveryMetrics.recordLatency(
+                context.metrics().latency, page.getBatch(), context.scheduler().getWallMicros());
+    }
+}

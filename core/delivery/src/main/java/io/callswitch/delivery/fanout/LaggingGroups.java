@@ -1,0 +1,210 @@
+package io.callswitch.delivery.fanout;
+
+import io.callswitch.delivery.LoopContext;
+import io.callswitch.delivery.page.EventPage;
+import io.callswitch.runtime.FairQueue;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The groups of one loop that are behind its live group. None passes the next one: it merges with it. Equal shares would leave
+ * many groups slower than the feed, so that none ever merged. Three policies therefore take turns at choosing the group that reads.
+ */
+final class LaggingGroups {
+    /** A reader joins a group that has to pass at most this part of a step to reach it, at the usual size of an event. */
+    private static final int STEP_BYTES_PER_NEARBY_EVENT = 512;
+
+    private static final int MIN_DISTANCE_EVENTS = 256;
+    private static final int GROUPS_RANKED_PER_MICROSECOND = 64;
+
+    private final LoopContext context;
+    private final ReaderGroup liveGroup;
+    private final PageLoader loader;
+
+    /** In ascending order of offset. */
+    private final List<ReaderGroup> groups = new ArrayList<>();
+
+    private final FairQueue<ReaderGroup> turns = new FairQueue<>();
+    private final PageLoader.Lane turnLane = new PageLoader.Lane(/* readsAhead= */ false);
+    private final List<Policy> policies = List.of(
+            new Policy(this::findNearestGroup, new PageLoader.Lane(/* readsAhead= */ true)),
+            new Policy(this::findSweepingGroup, new PageLoader.Lane(/* readsAhead= */ true)),
+            new Policy(this::findGroupInTurn, turnLane));
+    private int policyIndex;
+
+    /** The group whose turn lasts until it has made a step, and has used any pages that were read for the turn. */
+    private @Nullable ReaderGroup groupInTurn;
+
+    /** Negative after a cycle whose last step exceeded its allowance. */
+    private long balanceMicros;
+
+    private record Policy(Supplier<ReaderGroup> selector, PageLoader.Lane lane) {}
+
+    LaggingGroups(LoopContext context, ReaderGroup liveGroup, PageLoader loader) {
+        this.context = context;
+        this.liveGroup = liveGroup;
+        this.loader = loader;
+    }
+
+    boolean isEmpty() {
+        return groups.isEmpty();
+    }
+
+    int countReaders() {
+        return groups.stream().mapToInt(ReaderGroup::countReaders).sum();
+    }
+
+    /** Returns the group for a reader at {@code position}, which is below the offset of the live group. */
+    ReaderGroup obtainGroup(long position, String application) {
+        int index = countGroupsThrough(position);
+        if (index > 0
+                && !groups.get(index - 1).isEmpty()
+                && position - groups.get(index - 1).getOffset()
+                        <= context.settings().stepBytes() / STEP_BYTES_PER_NEARBY_EVENT) {
+            return groups.get(index - 1);
+        }
+        var group = new ReaderGroup(context, position, /* live= */ false, application);
+        groups.add(index, group);
+        turns.addLast(application, group);
+        return group;
+    }
+
+    List<ReaderGroup> findGroupsAt(long offset) {
+        return groups.stream().filter(group -> group.getOffset() == offset).toList();
+    }
+
+    /** Reads for about {@code allowanceMicros}. Returns false if every group has finished or waits for a read. */
+    boolean serveGroups(long allowanceMicros) {
+        balanceMicros = Math.min(balanceMicros, 0) + allowanceMicros;
+        int idlePolicyCount = 0;
+        while (removeEmptyGroups() && balanceMicros > 0 && idlePolicyCount < policies.size()) {
+            policyIndex = (policyIndex + 1) % policies.size();
+            Policy policy = policies.get(policyIndex);
+            var budget = new WorkBudget(context.settings().turnMicros());
+            ReaderGroup group = policy.selector().get();
+            serveGroup(group, policy.lane(), budget);
+            if (budget.getUsedMicros() > 0 && hasFinishedTurn(group, policy.lane())) {
+                groupInTurn = null;
+            }
+            idlePolicyCount = budget.getUsedMicros() == 0 ? idlePolicyCount + 1 : 0;
+            balanceMicros -= budget.getUsedMicros() + groups.size() / GROUPS_RANKED_PER_MICROSECOND;
+        }
+        return !groups.isEmpty() && idlePolicyCount < policies.size();
+    }
+
+    /** Returns whether any group remains. */
+    private boolean removeEmptyGroups() {
+        if (groups.removeIf(ReaderGroup::isEmpty)) {
+            turns.removeIf(ReaderGroup::isEmpty);
+        }
+        return !groups.isEmpty();
+    }
+
+    /** A short lag ends soon, however many readers are further behind. */
+    private ReaderGroup findNearestGroup() {
+        return groups.getLast();
+    }
+
+    /**
+     * Returns the group whose scan to the end finishes the most readers soonest, since it takes along those that it
+     * reaches. The count is squared, so that evenly spread readers share one scan from the oldest position.
+     */
+    private ReaderGroup findSweepingGroup() {
+        ReaderGroup best = groups.getLast();
+        double bestScore = 0;
+        double readerCount = 0;
+        for (ReaderGroup group : groups.reversed()) {
+            readerCount += group.countReaders();
+            double score = readerCount
+                    * readerCount
+                    / (double) Math.max(MIN_DISTANCE_EVENTS, liveGroup.getOffset() - group.getOffset());
+            if (score > bestScore) {
+                bestScore = score;
+                best = group;
+            }
+        }
+        return best;
+    }
+
+    /** Applications take turns, and so do the groups of each that the other policies leave out, so that every reader advances. */
+    private ReaderGroup findGroupInTurn() {
+        if (groupInTurn == null || groupInTurn.isEmpty()) {
+            List<ReaderGroup> preferred = List.of(findNearestGroup(), findSweepingGroup());
+            ReaderGroup group = rotateTurns();
+            for (int count = 0; count < preferred.size() && preferred.contains(group); count++) {
+                group = rotateTurns();
+            }
+            groupInTurn = group;
+            turnLane.loadedOffset = 0;
+        }
+        return groupInTurn;
+    }
+
+    private ReaderGroup rotateTurns() {
+        ReaderGroup group = turns.removeNext();
+        turns.addLast(group.getApplication(), group);
+        return group;
+    }
+
+    private boolean hasFinishedTurn(ReaderGroup group, PageLoader.Lane lane) {
+        return lane.equals(turnLane) && group.getOffset() >= lane.loadedOffset;
+    }
+
+    /** Uses none of {@code budget} only if {@code group} waits for a read. */
+    private void serveGroup(ReaderGroup group, PageLoader.Lane lane, WorkBudget budget) {
+        int index = groups.lastIndexOf(group);
+        ReaderGroup next = index + 1 < groups.size() ? groups.get(index + 1) : liveGroup;
+        for (int stepCount = 0; !group.isEmpty() && !budget.isSpent(); stepCount++) {
+            if (group.getOffset() >= next.getOffset()) {
+                mergeGroups(group, next, budget);
+                return;
+            }
+            if (!group.sendDueEvents(budget) || budget.isSpent() || (stepCount > 0 && hasFinishedTurn(group, lane))) {
+                return;
+            }
+            long limitOffset = Math.min(next.getOffset(), group.findLimitOffset());
+            if (limitOffset <= group.getOffset()) {
+                if (group.sendAllEvents(budget)) {
+                    budget.chargeMicros(1 + group.getStreamCount());
+                    group.releaseStreams();
+                }
+                return;
+            }
+            List<EventPage> pages = loader.takePages(group, limitOffset, lane);
+            if (pages.isEmpty()) {
+                return;
+            }
+            budget.chargeMicros(1);
+            group.matchPages(pages, budget);
+        }
+    }
+
+    /**
+     * Readers join the live group within {@code budget}, and the others go on reading, so that thousands of last writes do
+     * not delay a fan-out. Of two lagging groups the smaller one moves, which bounds the moves of each reader.
+     */
+    private void mergeGroups(ReaderGroup group, ReaderGroup next, WorkBudget budget) {
+        budget.chargeMicros(1);
+        if (next.equals(liveGroup) || group.countReaders() <= next.countReaders()) {
+            group.moveReaders(next, budget);
+        } else {
+            next.moveReaders(group, budget);
+        }
+    }
+
+    private int countGroupsThrough(long offset) {
+        int low = 0;
+        int high = groups.size();
+        while (low < high) {
+            int middle = (low + high) >>> 1;
+            if (groups.get(middle).getOffset() <= offset) {
+                low = middle + 1;
+            } else {
+                high = middle;
+            }
+        }
+        return low;
+    }
+}

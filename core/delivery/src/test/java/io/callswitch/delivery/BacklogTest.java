@@ -1,0 +1,159 @@
+package io.callswitch.delivery;
+
+import static io.callswitch.delivery.TestGateway.ALL;
+import static io.callswitch.delivery.TestGateway.SALES;
+import static io.callswitch.delivery.TestGateway.listOffsets;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.callswitch.delivery.stream.StreamRequest;
+import io.callswitch.feed.proto.Filter;
+import io.callswitch.protocol.proto.Event;
+import io.callswitch.protocol.proto.EventType;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** Counts the work of one loop whose streams are behind. */
+class BacklogTest {
+    private static final int AGENT_COUNT = 500;
+
+    private TestGateway node = new TestGateway(1, DeliverySettings.createDefault());
+
+    @Test
+    void keepsItsStreamsLiveThroughABurstAndWritesLessOften() {
+        List<RecordingSink> sinks = startAgentStreams(0);
+        node.runBriefly();
+        publishAgentEvents(200);
+
+        assertThat(node.getMetric("live_streams")).isEqualTo(AGENT_COUNT);
+        assertEachHasItsEvents(sinks, 200);
+        assertThat(node.getMetric("writes")).isLessThanOrEqualTo(AGENT_COUNT);
+    }
+
+    @Test
+    void readsABacklogOnceForAllFiltersAndWritesItInFewBatches() {
+        publishAgentEvents(200);
+        long byteCount =
+                node.feed.events.stream().mapToLong(Event::getSerializedSize).sum();
+        node.simulation.runFor(10 * TestGateway.SECOND_MICROS);
+        publishAgentEvents(1);
+
+        List<RecordingSink> sinks = startAgentStreams(0);
+        node.runUntil(() -> node.getMetric("live_streams") == AGENT_COUNT);
+
+        assertEachHasItsEvents(sinks, 201);
+        assertThat(node.getMetric("writes")).isLessThanOrEqualTo(2.0 * AGENT_COUNT);
+        assertThat(node.getMetric("page_reads"))
+                .isBetween(
+                        1.0,
+                        1.1
+                                * (double) byteCount
+                                / DeliverySettings.createDefault().pageBytes());
+    }
+
+    @Test
+    void servesTheLastSecondsFromMemory() {
+        publishAgentEvents(10);
+        node.simulation.runFor(3 * TestGateway.SECOND_MICROS);
+        publishAgentEvents(1);
+        node.feed.readsStalled = true;
+
+        List<RecordingSink> sinks = startAgentStreams(0);
+        node.runBriefly();
+
+        assertEachHasItsEvents(sinks, 11);
+    }
+
+    @Test
+    void sendsALiveEventWhileTheLastWritesOfAStormContinue() {
+        node = new TestGateway(1, DeliverySettings.createSmall());
+        node.publishEvents("sales", 10);
+        RecordingSink live = startStream(ALL, 10);
+        node.runBriefly();
+        List<RecordingSink> storm =
+                Stream.generate(() -> startStream(SALES, 0)).limit(30).toList();
+        node.runUntil(() -> storm.stream().anyMatch(sink -> sink.position > 0));
+
+        node.submitToCore(() -> node.feed.appendEvents(node.createEvents("sales", 1)));
+        node.runUntil(() -> live.position == 11);
+
+        assertThat(storm).anyMatch(sink -> sink.position == 0);
+        node.runBriefly();
+        assertThat(storm).allSatisfy(sink -> assertThat(sink.offsets).isEqualTo(listOffsets(1, 11)));
+    }
+
+    @Test
+    void finishesAShortLagBesideManyLongOnes() {
+        node = new TestGateway(1, DeliverySettings.createSmall());
+        node.publishEvents("sales", 30_000);
+        List<RecordingSink> replays =
+                Stream.generate(() -> startStream(SALES, 0)).limit(30).toList();
+        RecordingSink recent = startStream(SALES, 29_000);
+
+        node.runUntil(() -> recent.position == 30_000);
+
+        assertThat(replays).allSatisfy(sink -> assertThat(sink.position).isLessThan(3000));
+    }
+
+    @Test
+    void rendersStoredEventsOnceForFilteredAndUnfilteredStreams() {
+        node = new TestGateway(1, DeliverySettings.createSmall());
+        node.publishEvents("sales", 2000);
+        RecordingSink unfiltered = startStream(ALL, 0);
+        RecordingSink filtered = startStream(SALES, 0);
+        node.runUntil(() -> node.getMetric("live_streams") == 2);
+
+        assertThat(filtered.offsets).isEqualTo(unfiltered.offsets).hasSize(2000);
+        assertThat(filtered.writes.getFirst().getFirst().getJson())
+                .isSameAs(unfiltered.writes.getFirst().getFirst().getJson());
+    }
+
+    @Test
+    void passesAnEventThatIsLargerThanTheCache() {
+        DeliverySettings settings = DeliverySettings.createSmall();
+        node = new TestGateway(1, settings);
+        node.publishEvents("sales", 10);
+        node.publishEvents("q".repeat(settings.pageCacheBytes()), 1);
+        node.publishEvents("sales", 2000);
+
+        RecordingSink sink = startStream(ALL, 0);
+        node.runUntil(() -> sink.position == 2011);
+
+        assertThat(sink.offsets).isEqualTo(listOffsets(1, 2011));
+    }
+
+    private static void assertEachHasItsEvents(List<RecordingSink> sinks, int eventsPerAgent) {
+        for (int agent = 0; agent < AGENT_COUNT; agent++) {
+            assertThat(sinks.get(agent).offsets)
+                    .isEqualTo(LongStream.iterate(agent + 1, offset -> offset + AGENT_COUNT)
+                            .limit(eventsPerAgent)
+                            .boxed()
+                            .toList());
+        }
+    }
+
+    private void publishAgentEvents(int eventsPerAgent) {
+        List<Event> events = IntStream.range(0, eventsPerAgent * AGENT_COUNT)
+                .mapToObj(index -> TestEvents.createEvent(
+                        TestEvents.createCall("c" + index, "sales", "a" + index % AGENT_COUNT), 1, EventType.LEG_HELD))
+                .toList();
+        node.runOnCore(() -> node.feed.appendEvents(events));
+    }
+
+    private List<RecordingSink> startAgentStreams(long afterOffset) {
+        return IntStream.range(0, AGENT_COUNT)
+                .mapToObj(agent ->
+                        startStream(Filter.newBuilder().addAgentIds("a" + agent).build(), afterOffset))
+                .toList();
+    }
+
+    private RecordingSink startStream(Filter filter, long afterOffset) {
+        return new RecordingSink(
+                node.gateway.getLoops().getFirst(),
+                new StreamRequest(new StreamRequest.Ephemeral(filter), OptionalLong.of(afterOffset)),
+                Long.MAX_VALUE);
+    }
+}
