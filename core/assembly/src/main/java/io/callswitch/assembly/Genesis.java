@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.callswitch.backup.RestoredCluster;
 import io.callswitch.controller.ControllerGenesis;
 import io.callswitch.controller.ControllerGenesis.InitialGroup;
+import io.callswitch.controller.proto.GenesisPlan;
 import io.callswitch.feed.recovery.OffsetMap;
 import io.callswitch.protocol.ClusterSettings;
 import io.callswitch.protocol.Groups;
@@ -21,6 +22,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Random;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -35,7 +37,17 @@ public final class Genesis {
     private final Map<String, Long> storageIds = new HashMap<>();
 
     public Genesis(List<ClusterNode> nodes, int shardCount, List<TokenRecord> tokens, RandomGenerator random) {
-        this(nodes, new ControllerGenesis(nodes, shardCount, tokens), /* restored= */ null, random);
+        this(nodes, new ControllerGenesis(nodes, shardCount, tokens), /* restored= */ null, random, random);
+    }
+
+    /** Gives every node that has {@code plan} the same cluster. */
+    public Genesis(GenesisPlan plan, RandomGenerator random) {
+        this(
+                plan.getNodesList(),
+                new ControllerGenesis(plan.getNodesList(), plan.getShardCount(), plan.getTokensList()),
+                /* restored= */ null,
+                new Random(plan.getStorageSeed()),
+                random);
     }
 
     /** Creates a cluster with the content of a backup, with {@code addedTokens}, and with the explicit values of {@code settingOverrides}. */
@@ -45,18 +57,19 @@ public final class Genesis {
             List<TokenRecord> addedTokens,
             ClusterSettings settingOverrides,
             RandomGenerator random) {
-        this(nodes, restored.createControllerGenesis(nodes, addedTokens, settingOverrides), restored, random);
+        this(nodes, restored.createControllerGenesis(nodes, addedTokens, settingOverrides), restored, random, random);
     }
 
     private Genesis(
             List<ClusterNode> nodes,
             ControllerGenesis controller,
             @Nullable RestoredCluster restored,
+            RandomGenerator storageIdSource,
             RandomGenerator random) {
         this.controller = controller.withActiveFormat(Release.CURRENT.maxFormat());
         this.restored = restored;
         this.random = random;
-        nodes.forEach(node -> storageIds.put(node.getId(), random.nextLong(1, Long.MAX_VALUE)));
+        nodes.forEach(node -> storageIds.put(node.getId(), storageIdSource.nextLong(1, Long.MAX_VALUE)));
     }
 
     /** Writes and syncs one node's data directory. */

@@ -35,6 +35,7 @@ public final class Node {
     private final Environment environment;
     private final NodeSettings settings;
     private final boolean firstStartOfCluster;
+    private final Storage storage;
     private final Replication replication;
     private final Controller controller;
     private final CallRequests callRequests;
@@ -54,7 +55,7 @@ public final class Node {
         var network = new RoutedNetwork(host, settings.replication().timing().tickMicros());
         environment = new Environment(host.nodeId(), host.scheduler(), network, host.disk(), host.metrics());
         this.settings = settings;
-        Storage storage = WalStorage.open(environment, settings.storage());
+        storage = WalStorage.open(environment, settings.storage());
         DirectoryOwner.claimDirectory(storage, clusterId, host.nodeId());
         firstStartOfCluster = storage.getRecoveredPosition().bootCount() == Genesis.BOOT_COUNT;
         var diskBudget = new DiskBudget(environment);
@@ -93,6 +94,11 @@ public final class Node {
     /** Returns whether no process has used the data directory since {@link Genesis} wrote it. */
     public boolean isFirstStartOfCluster() {
         return firstStartOfCluster;
+    }
+
+    /** Returns whether the data directory holds no replica of any group. */
+    public boolean isDiskEmpty() {
+        return storage.getGroupIds().isEmpty();
     }
 
     public CallRequests getCallRequests() {

@@ -128,7 +128,7 @@ final class DataDirectory {
         disk.syncDirectory("");
     }
 
-    private static List<String> listDataNames(Disk disk) {
+    static List<String> listDataNames(Disk disk) {
         return disk.listDirectory("").stream()
                 .filter(DATA_NAME.asMatchPredicate())
                 .toList();

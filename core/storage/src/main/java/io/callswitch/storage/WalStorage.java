@@ -65,6 +65,11 @@ public final class WalStorage implements Storage {
         DataDirectory.format(disk, storageId);
     }
 
+    /** Returns the top-level files and directories that a node has written, except its quarantine. */
+    public static List<String> listDataNames(Disk disk) {
+        return DataDirectory.listDataNames(disk);
+    }
+
     /**
      * Passes the active storage of a stopped node to {@code editor}, on the calling thread. On return all callbacks have
      * run and all changes are durable. An empty directory is formatted first.

@@ -1,17 +1,24 @@
 package io.callswitch.server;
 
 import com.github.luben.zstd.Zstd;
+import io.callswitch.assembly.Genesis;
+import io.callswitch.controller.proto.GenesisPlan;
 import io.callswitch.conversion.DirectoryConverter;
 import io.callswitch.server.config.NodeConfig;
 import io.callswitch.server.config.NodeRole;
 import io.callswitch.server.monitoring.Logging;
+import io.callswitch.storage.WalStorage;
 import io.callswitch.transport.disk.FileDisk;
+import io.callswitch.transport.disk.FileOperations;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
 import org.slf4j.LoggerFactory;
 
@@ -36,10 +43,13 @@ public final class NodeMain {
      * @throws UncheckedIOException if a port, a TLS file or a directory is unusable
      */
     public static void runNode(List<Path> configFiles) {
-        ProcessLifecycle.startAndRunUntilTerminated(() -> startServer(configFiles)::handOffAndWait);
+        ProcessLifecycle.startAndRunUntilTerminated(() -> {
+            AtomicReference<NodeServer> server = startServer(configFiles);
+            return () -> Objects.requireNonNull(server.get()).handOffAndWait();
+        });
     }
 
-    private static NodeServer startServer(List<Path> configFiles) {
+    private static AtomicReference<NodeServer> startServer(List<Path> configFiles) {
         NodeConfig config = NodeConfig.read(configFiles);
         Logging.startJsonLog(config.nodeId(), config.logLevel());
         if (config.roles().contains(NodeRole.SEQUENCER) || config.roles().contains(NodeRole.GATEWAY)) {
@@ -53,8 +63,34 @@ public final class NodeMain {
         CompletableFuture<Void> heapPrepared = CompletableFuture.runAsync(
                 HeapPages::prepareHeap, Thread.ofPlatform().name("heap-pages").daemon()::start);
         NodeServer server = new NodeServer(config, configFiles, ProcessLifecycle::haltAfterFatalError);
+        HeapSizer.start();
         server.startServing(heapPrepared);
-        return server;
+        var currentServer = new AtomicReference<>(server);
+        var _ = server.getAcceptedGenesisPlan()
+                .thenAccept(plan -> Thread.ofPlatform()
+                        .name("bootstrap")
+                        .uncaughtExceptionHandler((_, error) -> ProcessLifecycle.haltAfterFatalError(error))
+                        .start(() -> {
+                            server.close();
+                            writeGenesis(config, plan);
+                            var formedServer =
+                                    new NodeServer(config, configFiles, ProcessLifecycle::haltAfterFatalError);
+                            currentServer.set(formedServer);
+                            formedServer.startServing(heapPrepared);
+                        }));
+        return currentServer;
+    }
+
+    /** Replaces a data directory that holds no replica. */
+    private static void writeGenesis(NodeConfig config, GenesisPlan plan) {
+        LoggerFactory.getLogger(NodeMain.class).info("Forming a new cluster of {} nodes", plan.getNodesCount());
+        try (FileDisk disk = FileDisk.open(config.dataDir())) {
+            WalStorage.listDataNames(disk)
+                    .forEach(name ->
+                            FileOperations.deleteRecursively(config.dataDir().resolve(name)));
+            new Genesis(plan, new SecureRandom())
+                    .writeNode(config.nodeId(), disk, config.internal().storage());
+        }
     }
 
     /** A node that started on a full disk would fail at its first write, and its supervisor would restart it in a loop. */

@@ -4,10 +4,12 @@ import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
 import io.callswitch.assembly.Node;
 import io.callswitch.controller.Controller;
+import io.callswitch.controller.proto.GenesisPlan;
 import io.callswitch.delivery.Gateway;
 import io.callswitch.protocol.Health;
 import io.callswitch.runtime.Environment;
 import io.callswitch.runtime.Metrics;
+import io.callswitch.server.admin.BootstrapRoutes;
 import io.callswitch.server.admin.ClusterRoutes;
 import io.callswitch.server.admin.RecoveryRoutes;
 import io.callswitch.server.admin.SettingsRoutes;
@@ -70,6 +72,7 @@ final class NodeServer implements AutoCloseable {
     private final PeerNetwork network;
     private final Environment environment;
     private final Node node;
+    private final BootstrapRoutes bootstrapRoutes;
     private volatile boolean warm;
     private volatile boolean closing;
 
@@ -118,18 +121,28 @@ final class NodeServer implements AutoCloseable {
                     config.internal(),
                     List.copyOf(deliverySchedulers));
         });
+        bootstrapRoutes = new BootstrapRoutes(core, node::isDiskEmpty, credentials::getClusterSecrets);
+    }
+
+    /** Completes if an operator forms a new cluster. The caller must then close this server, and write that plan to its disk. */
+    CompletableFuture<GenesisPlan> getAcceptedGenesisPlan() {
+        return bootstrapRoutes.getAcceptedPlan();
     }
 
     /** Opens both listeners and starts the warm-up, which readiness waits for, as it does for {@code heapPrepared}. */
     void startServing(CompletableFuture<Void> heapPrepared) {
         setWarm(false);
-        HeapSizer.start();
+
         network.listen(config.peer().listen());
         startHttpServer();
         LOGGER.info(
                 "Listening on {} for applications and on {} for peers",
                 config.http().listen(),
                 config.peer().listen());
+        if (core.callAndWait(node::isDiskEmpty)) {
+            LOGGER.warn(
+                    "The data directory is empty, so this node waits to copy its replicas from its peers. A new cluster needs the data that init wrote, or the command bootstrap.");
+        }
         Thread.ofPlatform().name("warm-up").daemon().start(() -> core.runGuarded(() -> warmUpProcess(heapPrepared)));
     }
 
@@ -231,6 +244,7 @@ final class NodeServer implements AutoCloseable {
         new SettingsRoutes(core, controller.getAdmin(), controller).register(router);
         new RecoveryRoutes(core, controller.getRecovery()).register(router);
         new TokenRoutes(core, controller.getAdmin(), controller.getTokens()).register(router);
+        bootstrapRoutes.register(router);
         new TicketRoutes(access.tickets()).register(router);
         new HealthRoutes(
                         core,

@@ -8,6 +8,7 @@ import io.callswitch.cli.application.TailCommand;
 import io.callswitch.cli.cluster.AddNodeCommand;
 import io.callswitch.cli.cluster.AddTrunkCommand;
 import io.callswitch.cli.cluster.BackupCommand;
+import io.callswitch.cli.cluster.BootstrapCommand;
 import io.callswitch.cli.cluster.ConfigCommand;
 import io.callswitch.cli.cluster.DrainCommand;
 import io.callswitch.cli.cluster.InitCommand;
@@ -17,6 +18,7 @@ import io.callswitch.cli.cluster.RecoverCommand;
 import io.callswitch.cli.cluster.RemoveNodeCommand;
 import io.callswitch.cli.cluster.RenewCertificatesCommand;
 import io.callswitch.cli.cluster.RestoreCommand;
+import io.callswitch.cli.cluster.SetHostsCommand;
 import io.callswitch.cli.cluster.SetSitesCommand;
 import io.callswitch.cli.cluster.StatusCommand;
 import io.callswitch.cli.cluster.TokenCommand;
@@ -53,6 +55,7 @@ import picocli.CommandLine.Command;
             DemoCommand.class,
             UpCommand.class,
             InitCommand.class,
+            BootstrapCommand.class,
             NodeCommand.class,
             PhonesCommand.class,
             StatusCommand.class,
@@ -62,6 +65,7 @@ import picocli.CommandLine.Command;
             SetSitesCommand.class,
             AddNodeCommand.class,
             RemoveNodeCommand.class,
+            SetHostsCommand.class,
             AddTrunkCommand.class,
             RenewCertificatesCommand.class,
             RecoverCommand.class,

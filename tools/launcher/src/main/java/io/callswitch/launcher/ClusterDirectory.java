@@ -25,6 +25,11 @@ public record ClusterDirectory(Path root) {
         return root.resolve("cluster.json");
     }
 
+    /** Returns the file that exists from {@code init --no-data} until {@code bootstrap} has succeeded. */
+    Path getGenesisPlanFile() {
+        return root.resolve("genesis.plan");
+    }
+
     public Path getNodeDirectory(String nodeId) {
         return root.resolve(nodeId);
     }

@@ -10,6 +10,7 @@ import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
 import java.io.ByteArrayInputStream;
 import java.net.URI;
+import java.net.http.HttpClient;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -106,6 +107,14 @@ public record ClusterFile(
 
     public List<URI> getUris(NodeRole role) {
         return getNodesWithRole(role).stream().map(Node::getUri).toList();
+    }
+
+    HttpClient createHttpClient() {
+        return HttpClient.newBuilder()
+                .version(HttpClient.Version.HTTP_1_1)
+                .proxy(HttpClient.Builder.NO_PROXY)
+                .sslContext(createSslContext())
+                .build();
     }
 
     /** Returns a context that trusts the cluster's certificate authorities, or the JDK's if the cluster has none. */

@@ -3,7 +3,7 @@ package io.callswitch.launcher;
 import io.callswitch.assembly.Genesis;
 import io.callswitch.backup.RestoredCluster;
 import io.callswitch.controller.TokenRegistry;
-import io.callswitch.protocol.ClusterSettings;
+import io.callswitch.controller.proto.GenesisPlan;
 import io.callswitch.protocol.Trunks;
 import io.callswitch.protocol.proto.ClusterNode;
 import io.callswitch.protocol.proto.TokenRecord;
@@ -27,6 +27,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -46,19 +47,55 @@ public final class ClusterInitializer {
         return cluster;
     }
 
+    /** Like {@link #initialize}, but leaves the first data to {@link ClusterBootstrap}. */
+    public static ClusterFile initializeWithoutData(ClusterPlan plan, Path root) {
+        var directory = new ClusterDirectory(root);
+        ClusterFile cluster = createFiles(
+                plan,
+                directory,
+                genesis -> PrivateFiles.writeFile(
+                        directory.getGenesisPlanFile(), ClusterBootstrap.encodePlan(genesis) + "\n"));
+        cluster.write(directory.getClusterFile());
+        return cluster;
+    }
+
     /** Like {@link #initialize}, for a cluster with the content of a backup. */
     public static void restore(ClusterPlan plan, Path root, RestoredCluster restored) {
         var directory = new ClusterDirectory(root);
-        createFiles(plan, directory, restored).write(directory.getClusterFile());
+        createFiles(
+                        plan,
+                        directory,
+                        genesis -> writeData(
+                                directory,
+                                genesis,
+                                new Genesis(
+                                        genesis.getNodesList(),
+                                        restored,
+                                        genesis.getTokensList(),
+                                        NodeConfig.read(List.of(directory.getConfigFile(
+                                                        genesis.getNodes(0).getId())))
+                                                .getSettingSeeds(),
+                                        new SecureRandom())))
+                .write(directory.getClusterFile());
     }
 
     /** Creates everything except {@code cluster.json}. */
     static ClusterFile createFiles(ClusterPlan plan, ClusterDirectory directory) {
-        return createFiles(plan, directory, /* restored= */ null);
+        return createFiles(
+                plan,
+                directory,
+                genesis -> writeData(
+                        directory,
+                        genesis,
+                        new Genesis(
+                                genesis.getNodesList(),
+                                genesis.getShardCount(),
+                                genesis.getTokensList(),
+                                new SecureRandom())));
     }
 
     private static ClusterFile createFiles(
-            ClusterPlan plan, ClusterDirectory directory, @Nullable RestoredCluster restored) {
+            ClusterPlan plan, ClusterDirectory directory, Consumer<GenesisPlan> genesisWriter) {
         boolean tls = plan.tls() instanceof TlsPlan.Generated || plan.tls() instanceof TlsPlan.Provided;
         requireAbsent(directory.getClusterFile());
         for (NodePlan node : plan.nodes()) {
@@ -91,7 +128,16 @@ public final class ClusterInitializer {
         }
         List<ClusterNode> members =
                 plan.nodes().stream().map(node -> node.toClusterNode(tls)).toList();
-        writeGenesis(directory, members, plan.shardCount(), cluster.token(), restored);
+        TokenRecord token = TokenRegistry.createRecord(
+                cluster.token(),
+                OPERATOR_APPLICATION,
+                Principal.ALL_SCOPES,
+                TimeUnit.MILLISECONDS.toMicros(System.currentTimeMillis()));
+        genesisWriter.accept(GenesisPlan.newBuilder()
+                .addAllNodes(members)
+                .setShardCount(plan.shardCount())
+                .addTokens(token)
+                .build());
         cluster.write(directory.getBackupClusterFile());
         return ClusterFile.read(directory.getBackupClusterFile());
     }
@@ -164,7 +210,7 @@ public final class ClusterInitializer {
         if (switchNodes.equals(config.replace("switch_nodes", switchNodes))) {
             return false;
         }
-        PrivateFiles.writeFile(file, CONFIG_HEADER + ConfigFiles.formatYaml(config));
+        writeConfigFile(file, config);
         return true;
     }
 
@@ -198,23 +244,9 @@ public final class ClusterInitializer {
         return configFile;
     }
 
-    private static void writeGenesis(
-            ClusterDirectory directory,
-            List<ClusterNode> members,
-            int shardCount,
-            String token,
-            @Nullable RestoredCluster restored) {
-        long nowMicros = TimeUnit.MILLISECONDS.toMicros(System.currentTimeMillis());
-        TokenRecord tokenRecord =
-                TokenRegistry.createRecord(token, OPERATOR_APPLICATION, Principal.ALL_SCOPES, nowMicros);
-        ClusterSettings settingSeeds = NodeConfig.read(
-                        List.of(directory.getConfigFile(members.getFirst().getId())))
-                .getSettingSeeds();
-        var genesis = restored == null
-                ? new Genesis(members, shardCount, List.of(tokenRecord), new SecureRandom())
-                : new Genesis(members, restored, List.of(tokenRecord), settingSeeds, new SecureRandom());
+    private static void writeData(ClusterDirectory directory, GenesisPlan plan, Genesis genesis) {
         // A restore writes all events once for each replica of the feed.
-        members.parallelStream().forEach(member -> {
+        plan.getNodesList().parallelStream().forEach(member -> {
             try (FileDisk disk = FileDisk.open(directory.getDataDirectory(member.getId()))) {
                 genesis.writeNode(member.getId(), disk, StorageSettings.createDefault());
             }
@@ -251,15 +283,12 @@ public final class ClusterInitializer {
                 .putPOJO("roles", node.roles())
                 .put("data_dir", ClusterDirectory.DATA_DIRECTORY);
         sharedConfig.deepCopy().forEachEntry(config::putIfAbsent);
-        // An advertised name need not be one of the machine's own addresses, for example behind NAT.
-        String listenHost = node.isLoopback() ? node.host() : "0.0.0.0";
-        config.withObjectProperty("http").putPOJO("listen", new HostPort(listenHost, node.httpPort()));
-        config.withObjectProperty("peer").putPOJO("listen", new HostPort(listenHost, node.peerPort()));
+        setListenAddresses(config, node);
         ObjectNode seeds = config.withObjectProperty("cluster").putObject("seeds");
         cluster.nodes().forEach(seed -> seeds.put(seed.id(), seed.peerAddress()));
 
         Path file = directory.getConfigFile(node.id());
-        PrivateFiles.writeFile(file, CONFIG_HEADER + ConfigFiles.formatYaml(config));
+        writeConfigFile(file, config);
         PrivateFiles.writeFile(
                 directory.getJvmOptionsFile(node.id()),
                 JvmCommands.formatOptionsFile(
@@ -270,6 +299,17 @@ public final class ClusterInitializer {
         if (tls != null) {
             var _ = tls.createClientContext();
         }
+    }
+
+    static void setListenAddresses(ObjectNode config, NodePlan node) {
+        // An advertised name need not be one of the machine's own addresses, for example behind NAT.
+        String listenHost = node.isLoopback() ? node.host() : "0.0.0.0";
+        config.withObjectProperty("http").putPOJO("listen", new HostPort(listenHost, node.httpPort()));
+        config.withObjectProperty("peer").putPOJO("listen", new HostPort(listenHost, node.peerPort()));
+    }
+
+    static void writeConfigFile(Path file, ObjectNode config) {
+        PrivateFiles.writeFile(file, CONFIG_HEADER + ConfigFiles.formatYaml(config));
     }
 
     private static void writePhonesConfig(ClusterFile cluster, ClusterDirectory directory) {
@@ -283,7 +323,7 @@ public final class ClusterInitializer {
         if (trunk.tls() != null) {
             config.set("tls", ConfigFiles.toTree(ClusterDirectory.TLS_FILES));
         }
-        PrivateFiles.writeFile(file, CONFIG_HEADER + ConfigFiles.formatYaml(config));
+        writeConfigFile(file, config);
     }
 
     static void installTlsFiles(

@@ -265,7 +265,7 @@ public final class LocalCluster implements AutoCloseable {
         boolean copied = dataDirectories.values().stream().anyMatch(LocalCluster::isCopy);
         cluster.nodes().forEach(node -> startProcess(node.id(), createNodeCommand(node)));
         if (options.runPhones()) {
-            writeOverrides(ClusterDirectory.PHONES, Map.of("switch_nodes", trunkRelayAddresses), Map.of());
+            writeOverrides(ClusterDirectory.PHONES, Map.of("dial_addresses", trunkRelayAddresses), Map.of());
             List<Path> configFiles =
                     List.of(directory.getPhonesConfigFile(), directory.getOverridesFile(ClusterDirectory.PHONES));
             startProcess(ClusterDirectory.PHONES, JvmCommands.createPhonesCommand(configFiles));

@@ -17,11 +17,7 @@ final class ReadinessProbe implements AutoCloseable {
     private final Duration timeout;
 
     ReadinessProbe(ClusterFile cluster) {
-        this.client = HttpClient.newBuilder()
-                .version(HttpClient.Version.HTTP_1_1)
-                .proxy(HttpClient.Builder.NO_PROXY)
-                .sslContext(cluster.createSslContext())
-                .build();
+        this.client = cluster.createHttpClient();
         // The nodes share this machine's cores while they start.
         this.timeout = Duration.ofSeconds(90 + 3L * cluster.nodes().size());
     }

@@ -11,13 +11,19 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** The content of {@code phones.yaml} or {@code trunk.yaml}. {@code switchNodes} maps node ids to peer addresses. */
+/**
+ * The content of {@code phones.yaml} or {@code trunk.yaml}.
+ *
+ * @param switchNodes node ids and the peer addresses to start with
+ * @param dialAddresses replaces every other address of the nodes that it names
+ */
 record TrunkConfig(
         String trunk,
         String clusterId,
         TrunkKey key,
         @Nullable TlsFiles tls,
         Map<String, HostPort> switchNodes,
+        @Nullable Map<String, HostPort> dialAddresses,
         @Nullable Path recordFile) {
     TrunkConfig {
         checkPresent(trunk, "trunk");
@@ -37,6 +43,12 @@ record TrunkConfig(
     static TrunkConfig createForCluster(ClusterFile cluster, String trunk, int keyVersion) {
         TrunkKey key = TrunkKey.deriveKey(cluster.trunkSecret(), trunk, keyVersion);
         return new TrunkConfig(
-                trunk, cluster.clusterId(), key, cluster.tls(), listSwitchNodes(cluster), /* recordFile= */ null);
+                trunk,
+                cluster.clusterId(),
+                key,
+                cluster.tls(),
+                listSwitchNodes(cluster),
+                /* dialAddresses= */ null,
+                /* recordFile= */ null);
     }
 }

@@ -10,6 +10,7 @@ import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 
 /** Creates a cluster for given hosts. */
@@ -29,11 +30,25 @@ public final class InitCommand implements Runnable {
     @Mixin
     private PlanOptions options;
 
+    @Option(
+            names = "--no-data",
+            description =
+                    "Write no first data. The nodes start on empty disks, and the command bootstrap forms the cluster.")
+    private boolean omitsData;
+
     @Override
     public void run() {
         ClusterPlan plan = options.applyTo(hosts.createPlan(options.basePort));
-        ClusterInitializer.initialize(plan, options.directory);
-        printStartInstructions(spec.commandLine().getOut(), plan, new ClusterDirectory(options.directory));
+        if (omitsData) {
+            ClusterInitializer.initializeWithoutData(plan, options.directory);
+        } else {
+            ClusterInitializer.initialize(plan, options.directory);
+        }
+        PrintWriter out = spec.commandLine().getOut();
+        printStartInstructions(out, plan, new ClusterDirectory(options.directory));
+        if (omitsData) {
+            out.println("Once the nodes run, form the cluster: callswitch bootstrap --cluster " + options.directory);
+        }
     }
 
     static void printStartInstructions(PrintWriter out, ClusterPlan plan, ClusterDirectory directory) {
