@@ -4,6 +4,7 @@ tunings:
   kafka:
     system: kafka
     partitions: 3
+    leader_site: central
     producers: 1
     poll_pause_ms: 0
     jvm_options: -Xms1g -Xmx1g -XX:+UseG1GC -XX:MaxGCPauseMillis=20 -XX:InitiatingHeapOccupancyPercent=35
@@ -58,6 +59,10 @@ tunings:
   kafka-synced-high-rate:
     extends: kafka-unsynced-high-rate
     topic.flush.messages: 1
+
+  kafka-synced-sites:
+    extends: kafka-synced
+    server.replica.selector.class: org.apache.kafka.common.replica.RackAwareReplicaSelector
 
   kafka-synced-failover:
     extends: kafka-synced

@@ -9,6 +9,9 @@ owner_routing: true
 distributions: {queue_exponent: 1.0, entry_node_exponent: 1.0, duration_sigma: 0.8, activity_sigma: 1.0}
 payload: {mean_bytes: 150, sigma: 1.0, max_bytes: 8192, content: text}
 retries: {timeout_ms: 120000, failover_timeout_ms: 400, duplicate_fraction: 0.01, call_attempts: 0}
+random_request_id_fraction: 1
+sites: []
+site_links: []
 activities: {}
 faults: []
 repeat_faults: false

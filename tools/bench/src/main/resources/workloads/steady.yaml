@@ -50,11 +50,11 @@ flows:
       - {signal: answer, with: {leg_id: $agent}, delay_ms: 200}
     teardown:
       - {command: hold, with: {leg_id: $customer}}
-      - {command: originate, with: {to: $agent_id, agent_id: $agent_id, queue: $queue}, save: {consultation: call_id, consulting_agent: leg_id}}
-      - {signal: answer, with: {leg_id: $consulting_agent}, delay_ms: 50}
-      - {command: dial, call: $consultation, with: {to: $other_agent_id, agent_id: $other_agent_id}, save: {target: leg_id}}
-      - {signal: ringing, with: {leg_id: $target}, delay_ms: 50}
-      - {signal: answer, with: {leg_id: $target}, delay_ms: 200}
+      - {command: originate, with: {to: $agent_id, agent_id: $agent_id, queue: $queue}, save: {consultation: call_id, consulting_agent: leg_id}, other_site: true}
+      - {signal: answer, with: {leg_id: $consulting_agent}, delay_ms: 50, other_site: true}
+      - {command: dial, call: $consultation, with: {to: $other_agent_id, agent_id: $other_agent_id}, save: {target: leg_id}, other_site: true}
+      - {signal: ringing, with: {leg_id: $target}, delay_ms: 50, other_site: true}
+      - {signal: answer, with: {leg_id: $target}, delay_ms: 200, other_site: true}
       - {command: attended_transfer, with: {other_call_id: $consultation, drop_leg_ids: [$agent, $consulting_agent]}, save: {call: call_id}, delay_ms: 300, extra_events: 2}
       - {command: unhold, with: {leg_id: $customer}}
       - {signal: hangup, with: {leg_id: $customer}, delay_ms: 2000, extra_events: 2}

@@ -7,6 +7,7 @@ import io.callswitch.bench.workload.Workload;
 import io.callswitch.bench.workload.Workloads;
 import io.callswitch.checker.Checker;
 import io.callswitch.checker.CheckerSettings;
+import io.callswitch.launcher.ClusterDirectory;
 import io.callswitch.launcher.ClusterFile;
 import io.callswitch.launcher.LaunchException;
 import io.callswitch.launcher.LocalCluster;
@@ -20,6 +21,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ForkJoinPool;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** The entry point of the checked load generator. */
@@ -51,12 +53,12 @@ public final class Bench {
         var bench = new Bench(options, listener, samplesFile);
         return switch (options.target()) {
             case BenchOptions.NewCluster target -> bench.runOnNewCluster(target);
-            case BenchOptions.RunningCluster target ->
-                bench.runOnRunningCluster(ClusterFile.read(target.clusterFile()));
+            case BenchOptions.RunningCluster target -> bench.runOnRunningCluster(target.clusterFile());
         };
     }
 
-    private BenchResult runOnRunningCluster(ClusterFile clusterFile) {
+    private BenchResult runOnRunningCluster(Path file) {
+        ClusterFile clusterFile = ClusterFile.read(file);
         if (workload.serverCores() > 0) {
             throw new LaunchException(
                     "The key server_cores needs a cluster that bench starts. Extend the workload with server_cores: 0.");
@@ -69,7 +71,14 @@ public final class Bench {
         }
         NodeSelectors.fromNodes(clusterFile.nodes(), ClusterFile.Node::id, ClusterFile.Node::roles)
                 .checkFaults(options.workload(), faults);
-        return runOnCluster(clusterFile, null);
+        // Only a cluster of the up command has relays, and so a file for each site.
+        var directory = new ClusterDirectory(file.resolveSibling(""));
+        return runOnCluster(
+                clusterFile,
+                null,
+                site -> Files.exists(directory.getSiteClusterFile(site))
+                        ? ClusterFile.read(directory.getSiteClusterFile(site))
+                        : clusterFile);
     }
 
     private BenchResult runOnNewCluster(BenchOptions.NewCluster target) {
@@ -79,16 +88,22 @@ public final class Bench {
         settings.putAll(target.plan().settings());
         var configuredTarget = new BenchOptions.NewCluster(
                 target.plan().withSettings(settings), target.directory(), target.jvmOptions());
-        try (var run = new LocalRun(configuredTarget, selectors.findTargets(faults), listener)) {
-            BenchResult result = runOnCluster(run.getCluster().getClusterFile(), run.getCluster());
+        try (var run = new LocalRun(
+                configuredTarget,
+                selectors.findTargets(faults),
+                workload.createSiteLayout(options.scale()),
+                listener)) {
+            LocalCluster local = run.getCluster();
+            BenchResult result = runOnCluster(local.getClusterFile(), local, local::getClusterFile);
             run.setPassed(result.passed());
             return result;
         }
     }
 
-    private BenchResult runOnCluster(ClusterFile clusterFile, @Nullable LocalCluster local) {
+    private BenchResult runOnCluster(
+            ClusterFile clusterFile, @Nullable LocalCluster local, Function<String, ClusterFile> clusterFileOfSite) {
         Path historyFile = options.historyFile();
-        try (var cluster = new TargetCluster(clusterFile, local);
+        try (var cluster = new TargetCluster(clusterFile, local, workload.listSiteNames(), clusterFileOfSite);
                 OutputStream history = historyFile == null
                         ? null
                         : FileOperations.callUnchecked(

@@ -1,6 +1,7 @@
 package io.callswitch.bench;
 
 import io.callswitch.bench.cluster.ServerMetrics;
+import io.callswitch.bench.cluster.SiteLinkMonitor;
 import io.callswitch.bench.cluster.TargetCluster;
 import io.callswitch.bench.consumers.ConsumerFleet;
 import io.callswitch.bench.consumers.DeliveryStatistics;
@@ -83,8 +84,9 @@ final class BenchRun implements AutoCloseable {
         int firstSecond = RunClock.toSecondIndex(clock.getMicros());
         warmUp();
         Measurements.Interval interval;
-        try (CoreReservation _ = reserveCores()) {
-            interval = measureInterval(faults);
+        try (CoreReservation _ = reserveCores();
+                var siteLinks = new SiteLinkMonitor(cluster)) {
+            interval = measureInterval(faults, siteLinks);
         }
         long endMicros = clock.getMicros();
         Verdict verdict = finishHistory();
@@ -132,7 +134,7 @@ final class BenchRun implements AutoCloseable {
         return coreCount == 0 ? null : cluster.getLocalCluster().reserveCores(coreCount);
     }
 
-    private Measurements.Interval measureInterval(List<Fault> faults) {
+    private Measurements.Interval measureInterval(List<Fault> faults, SiteLinkMonitor siteLinks) {
         listener.onStatus("Measuring");
         metrics.scrapeNodes();
         // A merged result has the first partition's figures, so further scrapes would only load the nodes.
@@ -142,6 +144,7 @@ final class BenchRun implements AutoCloseable {
         }
         var startTimes = CpuTimes.readTimes();
         FeedCounts startCounts = consumers.getFeedCounts();
+        siteLinks.startCounting();
         clock.startMeasurement();
         long endMicros = clock.getMicros() + RunClock.toMicros(plan.durationSeconds());
         try {
@@ -157,6 +160,7 @@ final class BenchRun implements AutoCloseable {
         }
         FeedCounts endCounts = consumers.getFeedCounts();
         clock.endMeasurement();
+        List<SiteLinkMonitor.Usage> siteLinkUsage = siteLinks.collectUsage();
         var endTimes = CpuTimes.readTimes();
         samplers.shutdownNow();
         metrics.scrapeNodes();
@@ -167,6 +171,7 @@ final class BenchRun implements AutoCloseable {
                 endCounts,
                 metrics.getTotalsByNodeId(),
                 metrics.getTotalsByRole(),
+                siteLinkUsage,
                 endTimes.processSeconds() - startTimes.processSeconds(),
                 endTimes.getStealFractionSince(startTimes));
     }

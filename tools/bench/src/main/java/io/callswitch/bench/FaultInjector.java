@@ -44,6 +44,7 @@ final class FaultInjector {
     private final RunClock clock;
     private final BenchListener listener;
     private final Administration administration;
+    private final SiteFaults siteFaults;
     private final List<Injection> injections = new ArrayList<>();
 
     FaultInjector(
@@ -65,11 +66,17 @@ final class FaultInjector {
         this.listener = listener;
         selectors = NodeSelectors.fromNodes(
                 cluster.getClusterFile().nodes(), ClusterFile.Node::id, ClusterFile.Node::roles);
+        siteFaults = new SiteFaults(cluster, scale, clock);
         administration = cluster.getClient().getAdministration();
     }
 
     void runFault(Fault fault) {
-        for (String target : fault.target().equals(Fault.EACH_NODE) ? cluster.getNodeIds() : List.of(fault.target())) {
+        List<String> targets = switch (fault.target()) {
+            case Fault.EACH_NODE -> cluster.getNodeIds();
+            case Fault.EACH_SITE -> cluster.getSites().getNames();
+            default -> List.of(fault.target());
+        };
+        for (String target : targets) {
             clock.sleepFor(fault.afterSeconds());
             injectFault(fault, target);
         }
@@ -109,10 +116,8 @@ final class FaultInjector {
         JsonNode status = administration.getCluster().join();
         List<List<String>> sides = (fault.sides().isEmpty() ? List.of(List.of(selector)) : fault.sides())
                 .stream().map(side -> resolveSelectors(side, status)).toList();
-        List<String> nodeIds = sides.getFirst();
-        String target = selector.equals(Fault.ALL_NODES)
-                ? selector
-                : sides.stream().map(side -> String.join(",", side)).collect(Collectors.joining(" | "));
+        List<String> nodeIds = fault.type().isSiteFault() ? cluster.getSites().getNodeIds(selector) : sides.getFirst();
+        String target = describeTarget(fault, selector, sides);
         long callCount = status.path("nodes")
                 .valueStream()
                 .filter(node -> nodeIds.contains(node.path("id").asString()))
@@ -120,7 +125,7 @@ final class FaultInjector {
                 .sum();
         listener.onStatus("Fault: " + fault.type().getName() + " " + target
                 + (callCount == 0 ? "" : ", with " + callCount + " live calls"));
-        if (fault.type().isSustained()) {
+        if (fault.type().isSustained() || fault.type().isSiteFault()) {
             // Latencies are kept by the second, and a limit applies from a whole number of seconds into the fault.
             clock.sleepUntil(RunClock.toMicros(RunClock.toSecondIndex(clock.getMicros()) + 1));
         }
@@ -138,6 +143,15 @@ final class FaultInjector {
                 reconnects,
                 metrics.sumChangesSince(earlierUsage),
                 metrics.getGatewayGrowthMib(earlierUsage)));
+    }
+
+    private String describeTarget(Fault fault, String selector, List<List<String>> sides) {
+        if (fault.type().isSiteFault()) {
+            return siteFaults.describeTarget(fault, selector);
+        }
+        return selector.equals(Fault.ALL_NODES)
+                ? selector
+                : sides.stream().map(side -> String.join(",", side)).collect(Collectors.joining(" | "));
     }
 
     private List<String> resolveSelectors(List<String> names, JsonNode status) {
@@ -193,6 +207,7 @@ final class FaultInjector {
                         (local, nodeId) -> local.setSyncDelay(nodeId, fault.toDelay()),
                         (local, nodeId) -> local.setSyncDelay(nodeId, Duration.ZERO));
             case LIMIT_CPU -> limitCpu(fault, nodeIds);
+            case KILL_SITE, DRAIN_SITE, CUT_SITE, FLAP_SITE, SLOW_SITE -> siteFaults.applyFault(fault, target);
             case SURGE ->
                 new Outcome(
                         RunClock.toMicros(Math.ceil(fault.seconds())),
@@ -220,7 +235,7 @@ final class FaultInjector {
     }
 
     private Outcome slowLinks(Fault fault, List<String> nodeIds) {
-        double mbitPerSecond = fault.mbitPerSecond() == 0 ? Double.POSITIVE_INFINITY : fault.mbitPerSecond() * scale;
+        double mbitPerSecond = fault.getMbitPerSecond(scale);
         return disruptNodes(
                 fault,
                 nodeIds,

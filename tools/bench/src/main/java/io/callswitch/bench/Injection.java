@@ -11,7 +11,9 @@ import io.callswitch.bench.workload.Fault;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
+import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -73,7 +75,7 @@ record Injection(
         List<FaultResult.CatchUp> catchUps = outcome.readyMicrosByGroup().entrySet().stream()
                 .map(group -> measureCatchUp(
                         group.getKey(),
-                        statistics.getGroup(group.getKey()).getTimeline(),
+                        statistics.collectTimeline(group.getKey()),
                         repairMicros,
                         group.getValue(),
                         endMicros))
@@ -82,6 +84,16 @@ record Injection(
                 .mapToDouble(FaultResult.CatchUp::durationMs)
                 .reduce(deliveries.getCatchUpMillis(repairMicros, endMicros), Math::max);
         int caughtUpSecond = RunClock.toSecondIndex(repairMicros + (long) (catchUpMs * 1e3));
+        int adaptedSecond = RunClock.toSecondIndex(startMicros) + ADAPTATION_SECONDS;
+        List<FaultResult.SiteEffect> sites = statistics.getLiveTimelinesBySite().entrySet().stream()
+                .map(site -> new FaultResult.SiteEffect(
+                        site.getKey(),
+                        findWorst(site.getValue(), firstSecond, repairSecond - 1, Latency::max),
+                        adaptedSecond < repairSecond
+                                ? findWorst(site.getValue(), adaptedSecond, repairSecond - 1, Latency::p99)
+                                : null,
+                        findWorst(site.getValue(), repairSecond, lastSecond, Latency::max)))
+                .toList();
         return new FaultResult(
                 type.getName(),
                 target,
@@ -93,7 +105,7 @@ record Injection(
                 consumers.getOtherCallsStalls(firstSecond, lastSecond).get(target),
                 reconnects.getCount(),
                 reconnects.getCount() == 0 ? 0 : (reconnects.getMax() - startMicros) / 1e3,
-                findP99(deliveries, RunClock.toSecondIndex(startMicros) + ADAPTATION_SECONDS, repairSecond - 1),
+                sites.isEmpty() ? findP99(deliveries, adaptedSecond, repairSecond - 1) : findWorstP99(sites),
                 findP99(deliveries, repairSecond + RECOVERY_SECONDS, lastSecond),
                 IntStream.rangeClosed(firstSecond, lastSecond)
                         .mapToDouble(
@@ -105,6 +117,7 @@ record Injection(
                 usageChange.getElectionCount(),
                 usageChange.getHandoffCount(),
                 gatewayGrowthMib,
+                sites,
                 outcome.offlineMs(),
                 outcome.surge(),
                 catchUpMs,
@@ -118,6 +131,22 @@ record Injection(
                 Math.max(timeline.getCatchUpMillis(repairMicros, endMicros), (readyMicros - repairMicros) / 1e3);
         long actionCount = timeline.countBehindActions(repairMicros, repairMicros + (long) (durationMs * 1e3));
         return new FaultResult.CatchUp(groupName, durationMs, Math.rint(actionCount * 1e3 / Math.max(1, durationMs)));
+    }
+
+    private static double findWorst(
+            List<LatencyTimeline> groups, int firstSecond, int lastSecond, ToDoubleFunction<Latency> figure) {
+        return groups.stream()
+                .map(group -> group.getLatency(firstSecond, lastSecond))
+                .mapToDouble(figure)
+                .max()
+                .orElseThrow();
+    }
+
+    private static @Nullable Double findWorstP99(List<FaultResult.SiteEffect> sites) {
+        return sites.stream()
+                .flatMap(site -> Stream.ofNullable(site.sustainedP99Ms()))
+                .max(Double::compare)
+                .orElse(null);
     }
 
     private int getFirstSecond() {

@@ -2,6 +2,7 @@ package io.callswitch.bench;
 
 import io.callswitch.launcher.FaultTargets;
 import io.callswitch.launcher.LocalCluster;
+import io.callswitch.launcher.SiteNetwork;
 import io.callswitch.transport.disk.FileOperations;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -15,8 +16,16 @@ public final class LocalRun implements AutoCloseable {
     private final LocalCluster cluster;
     private boolean passed;
 
-    /** Starts the cluster. */
+    /** Starts a cluster with no distances between its nodes. */
     public LocalRun(BenchOptions.NewCluster target, FaultTargets faultTargets, BenchListener listener) {
+        this(target, faultTargets, SiteNetwork.Layout.NONE, listener);
+    }
+
+    LocalRun(
+            BenchOptions.NewCluster target,
+            FaultTargets faultTargets,
+            SiteNetwork.Layout sites,
+            BenchListener listener) {
         this.listener = listener;
         temporary = target.directory() == null;
         directory = Objects.requireNonNullElseGet(target.directory(), LocalRun::createTemporaryDirectory);
@@ -24,7 +33,7 @@ public final class LocalRun implements AutoCloseable {
         cluster = LocalCluster.start(
                 target.plan(),
                 directory,
-                new LocalCluster.Options(/* runPhones= */ false, faultTargets, target.jvmOptions()));
+                new LocalCluster.Options(/* runPhones= */ false, faultTargets, target.jvmOptions(), sites));
     }
 
     public static Path createTemporaryDirectory() {

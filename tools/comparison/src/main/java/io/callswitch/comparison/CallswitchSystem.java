@@ -83,7 +83,7 @@ record CallswitchSystem(List<String> launcherCommand, int basePort) implements S
         };
         return ConfigFiles.formatYaml(Map.of(
                 "extends",
-                TrafficShape.WORKLOAD,
+                plan.workload(),
                 "fill_seconds",
                 plan.warmUpSeconds() / 2.0,
                 "warm_up_seconds",

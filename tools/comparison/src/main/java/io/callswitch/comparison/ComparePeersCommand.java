@@ -31,7 +31,7 @@ final class ComparePeersCommand implements Callable<Integer> {
     @Spec
     private CommandSpec spec;
 
-    @Option(names = "--mode", paramLabel = "MODE", description = "latency, rate or failover.")
+    @Option(names = "--mode", paramLabel = "MODE", description = "latency, rate, failover or sites.")
     private Mode mode = Mode.LATENCY;
 
     @Option(

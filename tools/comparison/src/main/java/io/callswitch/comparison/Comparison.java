@@ -24,6 +24,7 @@ final class Comparison {
         for (SystemUnderTest system : systems) {
             switch (mode) {
                 case LATENCY -> runSystem(system, plan);
+                case SITES -> runSystem(system, plan.withWorkload("three-sites"));
                 case RATE ->
                     RateSearch.probeScales(
                             plan.scale(),

@@ -6,7 +6,8 @@ import java.util.List;
 enum Mode {
     LATENCY,
     RATE,
-    FAILOVER;
+    FAILOVER,
+    SITES;
 
     List<String> getDefaultSystemNames() {
         return switch (this) {
@@ -28,6 +29,7 @@ enum Mode {
                         "nats-unacknowledged");
             case FAILOVER ->
                 List.of(CallswitchSystem.NAME, "kafka-synced", "kafka-synced-failover", "nats-unsynced-failover");
+            case SITES -> List.of(CallswitchSystem.NAME, "kafka-synced-sites");
         };
     }
 }

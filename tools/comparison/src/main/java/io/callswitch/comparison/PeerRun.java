@@ -13,6 +13,7 @@ import io.callswitch.comparison.load.Publisher;
 import io.callswitch.comparison.load.ResourceUsage;
 import io.callswitch.launcher.ChildProcess;
 import io.callswitch.launcher.LaunchException;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
@@ -30,16 +31,18 @@ final class PeerRun {
     private final RunPlan plan;
     private final Servers servers;
     private final Broker broker;
+    private final int siteCount;
     private final RunClock clock = new RunClock();
     private final double eventsPerSecond;
     private final Publisher publisher;
     private final List<CheckedReceiver> receivers;
 
-    PeerRun(RunPlan plan, TrafficShape shape, Servers servers, Broker broker) {
+    PeerRun(RunPlan plan, TrafficShape shape, Servers servers, Broker broker, int siteCount) {
         this.plan = plan;
         this.servers = servers;
         this.broker = broker;
-        Workload workload = Workloads.loadWorkload(TrafficShape.WORKLOAD);
+        this.siteCount = siteCount;
+        Workload workload = Workloads.loadWorkload(plan.workload());
         eventsPerSecond = workload.phases().getFirst().eventsPerSecond() * plan.scale();
         int keyCount = (int) Math.round(workload.liveCalls() * plan.scale());
         publisher = new Publisher(
@@ -115,8 +118,6 @@ final class PeerRun {
 
     private Measurement createMeasurement(
             Arrivals arrivals, ResourceUsage serverUsage, ResourceUsage clientUsage, long undeliveredCount) {
-        Histogram latencies = Latency.createHistogram();
-        receivers.forEach(receiver -> receiver.addLatenciesTo(latencies));
         long eventCount = arrivals.streamMicros().filter(clock::isMeasured).count();
         double seconds = clock.getMeasuredSeconds();
         double deliveriesPerSecond = (double) sumOverReceivers(CheckedReceiver::getMeasuredCount) / seconds;
@@ -124,8 +125,10 @@ final class PeerRun {
                 deliveriesPerSecond / receivers.size(),
                 deliveriesPerSecond,
                 publisher.getMeanEventBytes(),
-                Latency.fromHistogram(
-                        Latency.addInfinite(latencies, eventCount * receivers.size() - latencies.getTotalCount())),
+                IntStream.range(0, siteCount)
+                        .mapToObj(siteIndex -> getSiteLatency(siteIndex, eventCount))
+                        .max(Comparator.comparingDouble(Latency::p99))
+                        .orElseThrow(),
                 publisher.getSchedulingDelay(),
                 serverUsage.getCpuSeconds() / seconds,
                 serverUsage.getPeakRssMib(),
@@ -133,6 +136,17 @@ final class PeerRun {
                 undeliveredCount,
                 sumOverReceivers(CheckedReceiver::getViolationCount),
                 /* serverProfile= */ null);
+    }
+
+    /** The consumers take the sites in turn. */
+    private Latency getSiteLatency(int siteIndex, long eventCount) {
+        Histogram latencies = Latency.createHistogram();
+        long expectedCount = 0;
+        for (int index = siteIndex; index < receivers.size(); index += siteCount) {
+            receivers.get(index).addLatenciesTo(latencies);
+            expectedCount += eventCount;
+        }
+        return Latency.fromHistogram(Latency.addInfinite(latencies, expectedCount - latencies.getTotalCount()));
     }
 
     private long sumOverReceivers(ToLongFunction<CheckedReceiver> count) {

@@ -48,6 +48,17 @@ class ComparePeersCommandTest {
         assertThat(measureSystems("nats-unacknowledged")).hasSize(1);
     }
 
+    @Test
+    void delaysKafkaByTheDistancesBetweenSites() {
+        // A consumer in the west is 22.5 ms from the leader, and the leader waits 22.5 ms or more for that site's
+        // replica.
+        assertThat(measureSystems("kafka-synced-sites", "--mode=sites")
+                        .getFirst()
+                        .latencyMs()
+                        .p50())
+                .isGreaterThan(45);
+    }
+
     @ParameterizedTest
     @CsvSource({
         "--systems=redis, 1, The tuning redis is not one of",
@@ -70,9 +81,14 @@ class ComparePeersCommandTest {
     }
 
     private List<Measurement> measureSystems(String systems) {
+        return measureSystems(systems, "--mode=latency");
+    }
+
+    private List<Measurement> measureSystems(String systems, String modeOption) {
         Path jsonFile = directory.resolve("result.json");
         int status = runCommand(
                 "--systems=" + systems,
+                modeOption,
                 "--repetitions=1",
                 "--scale=0.01",
                 "--warm-up=3",

@@ -2,6 +2,8 @@ package io.callswitch.launcher;
 
 import io.callswitch.transport.TlsFiles;
 import io.callswitch.transport.disk.FileOperations;
+import java.net.URLEncoder;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -28,6 +30,20 @@ public record ClusterDirectory(Path root) {
     /** Returns the file that exists from {@code init --no-data} until {@code bootstrap} has succeeded. */
     Path getGenesisPlanFile() {
         return root.resolve("genesis.plan");
+    }
+
+    /** Returns the variant of {@code cluster.json} for the clients of one site of a {@link LocalCluster}. */
+    public Path getSiteClusterFile(String site) {
+        return root.resolve("cluster.site-" + URLEncoder.encode(site, StandardCharsets.UTF_8) + ".json");
+    }
+
+    /** Deletes the files of {@link #getSiteClusterFile}, whose addresses are valid for only one run. */
+    void deleteSiteClusterFiles() {
+        FileOperations.runUnchecked("list", root, () -> {
+            try (var files = Files.newDirectoryStream(root, "cluster.site-*.json")) {
+                files.forEach(PrivateFiles::deleteFile);
+            }
+        });
     }
 
     public Path getNodeDirectory(String nodeId) {

@@ -16,6 +16,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -26,19 +27,25 @@ import org.slf4j.LoggerFactory;
 final class LinkRelays implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(LinkRelays.class);
 
-    // No node can have this id.
-    private static final String CLIENTS = "";
+    /** The id of a client, or of another party that no fault of a node affects. No node can have it. */
+    static final String NO_NODE = "";
 
-    private final Map<HostPort, EventLoopScheduler> schedulersByTarget = new ConcurrentHashMap<>();
+    private static final int THREAD_COUNT = Math.max(2, Runtime.getRuntime().availableProcessors() / 4);
+
+    private final Map<Integer, EventLoopScheduler> schedulersByIndex = new ConcurrentHashMap<>();
     private final List<Route> routes = new CopyOnWriteArrayList<>();
     private final Set<String> isolatedIds = ConcurrentHashMap.newKeySet();
     private final Map<String, SlowLink> uplinks = new ConcurrentHashMap<>();
     private final Map<String, SlowLink> downlinks = new ConcurrentHashMap<>();
     private volatile Map<String, Integer> sidesByNodeId = Map.of();
 
-    /** Returns the address at which {@code dialerId} reaches {@code listenerId}, which listens on {@code target}. */
-    HostPort openRelay(String dialerId, String listenerId, HostPort target) {
-        var route = new Route(dialerId, listenerId, target);
+    /**
+     * Returns the address at which {@code dialerId} reaches {@code listenerId}, which listens on {@code target}.
+     *
+     * @param sitePath null unless the two are in different sites
+     */
+    HostPort openRelay(String dialerId, String listenerId, HostPort target, @Nullable SitePath sitePath) {
+        var route = new Route(dialerId, listenerId, target, sitePath);
         routes.add(route);
         var bootstrap = Sockets.createServerBootstrap(
                         route.scheduler, socket -> route.connections.add(new RelayedConnection(route, socket)))
@@ -48,21 +55,21 @@ final class LinkRelays implements AutoCloseable {
         return new HostPort(target.host(), ((InetSocketAddress) listener.localAddress()).getPort());
     }
 
-    /** Returns the address at which clients reach the HTTP port {@code target}. No cut affects it. */
-    HostPort openHttpRelay(String nodeId, HostPort target) {
-        return openRelay(CLIENTS, nodeId, target);
+    /** Applies a change of the cuts to every connection. */
+    void updateConnections() {
+        routes.forEach(Route::updateConnections);
     }
 
     void setIsolated(String nodeId, boolean isolated) {
         if (isolated ? isolatedIds.add(nodeId) : isolatedIds.remove(nodeId)) {
-            routes.forEach(Route::updateConnections);
+            updateConnections();
         }
     }
 
     /** Cuts exactly the links between nodes that have different sides. */
     void setSides(Map<String, Integer> sidesByNodeId) {
         this.sidesByNodeId = sidesByNodeId;
-        routes.forEach(Route::updateConnections);
+        updateConnections();
     }
 
     /** Limits each direction to {@code mbitPerSecond}, and adds {@code delay} to what the node sends. */
@@ -73,7 +80,7 @@ final class LinkRelays implements AutoCloseable {
 
     @Override
     public void close() {
-        schedulersByTarget.values().forEach(EventLoopScheduler::close);
+        schedulersByIndex.values().forEach(EventLoopScheduler::close);
     }
 
     /** The connections from one dialer to one port. */
@@ -81,32 +88,44 @@ final class LinkRelays implements AutoCloseable {
         private final String dialerId;
         private final String listenerId;
         private final HostPort target;
+        private final @Nullable SitePath sitePath;
         private final EventLoopScheduler scheduler;
         private final Set<RelayedConnection> connections = new HashSet<>();
 
-        Route(String dialerId, String listenerId, HostPort target) {
+        Route(String dialerId, String listenerId, HostPort target, @Nullable SitePath sitePath) {
             this.dialerId = dialerId;
             this.listenerId = listenerId;
             this.target = target;
-            scheduler = schedulersByTarget.computeIfAbsent(
-                    target,
+            this.sitePath = sitePath;
+            scheduler = schedulersByIndex.computeIfAbsent(
+                    routes.size() % THREAD_COUNT,
                     _ -> EventLoopScheduler.start("link-relay", error -> LOGGER.error("A link relay failed", error)));
         }
 
-        boolean isCut() {
+        boolean isCut(boolean fromDialer) {
             Map<String, Integer> sides = sidesByNodeId;
             Integer dialerSide = sides.get(dialerId);
-            return isolatedIds.contains(dialerId)
-                    || (isolatedIds.contains(listenerId) && !dialerId.equals(CLIENTS))
+            return (sitePath != null && sitePath.isCut(fromDialer))
+                    || isolatedIds.contains(dialerId)
+                    || (isolatedIds.contains(listenerId) && !dialerId.equals(NO_NODE))
                     || (dialerSide != null && !dialerSide.equals(sides.getOrDefault(listenerId, dialerSide)));
         }
 
         List<SlowLink> listSlowLinks(boolean fromDialer) {
             return Stream.of(
                             uplinks.get(fromDialer ? dialerId : listenerId),
-                            downlinks.get(fromDialer ? listenerId : dialerId))
+                            downlinks.get(fromDialer ? listenerId : dialerId),
+                            sitePath == null
+                                    ? null
+                                    : sitePath.getLink(fromDialer).getSpeed())
                     .filter(Objects::nonNull)
                     .toList();
+        }
+
+        void countBytes(boolean fromDialer, int byteCount) {
+            if (sitePath != null) {
+                sitePath.countBytes(fromDialer, byteCount);
+            }
         }
 
         void connectToListener(Consumer<Channel> initializer) {

@@ -8,7 +8,6 @@ import io.callswitch.transport.disk.FileDisk;
 import io.callswitch.transport.disk.FileOperations;
 import java.io.IOException;
 import java.net.ServerSocket;
-import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -19,6 +18,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -37,9 +37,10 @@ public final class LocalCluster implements AutoCloseable {
     private final ClusterFile cluster;
     private final Options options;
     private final ReadinessProbe probe;
-    private final LinkRelays relays = new LinkRelays();
-    private final Map<String, HostPort> trunkRelayAddresses;
-    private final Map<String, String> relayUrls = new ConcurrentHashMap<>();
+    private final SiteNetwork siteNetwork;
+    private final LinkRelays relays;
+    private final DialAddresses dialAddresses;
+    private final Map<String, ClusterFile> clientViewsBySite = new ConcurrentHashMap<>();
     private final Map<String, ChildProcess> processes = new ConcurrentHashMap<>();
     private final Map<String, Path> dataDirectories = new ConcurrentHashMap<>();
     private boolean closed;
@@ -49,11 +50,17 @@ public final class LocalCluster implements AutoCloseable {
      *
      * @param runPhones whether to run the phone simulator
      * @param jvmOptions added to each node's command line
+     * @param sites the distances between the sites of the plan; the phone simulator is in the first site
      */
-    public record Options(boolean runPhones, FaultTargets faultTargets, List<String> jvmOptions) {
+    public record Options(
+            boolean runPhones, FaultTargets faultTargets, List<String> jvmOptions, SiteNetwork.Layout sites) {
         /** Prepares no fault but the isolation of {@code isolatableNodeIds}. */
         public Options(boolean runPhones, Set<String> isolatableNodeIds, List<String> jvmOptions) {
-            this(runPhones, new FaultTargets(isolatableNodeIds, Set.of(), Set.of()), jvmOptions);
+            this(
+                    runPhones,
+                    new FaultTargets(isolatableNodeIds, Set.of(), Set.of()),
+                    jvmOptions,
+                    SiteNetwork.Layout.NONE);
         }
 
         public static Options createDefault() {
@@ -61,18 +68,18 @@ public final class LocalCluster implements AutoCloseable {
         }
     }
 
-    private LocalCluster(ClusterDirectory directory, ClusterFile cluster, Options options) {
+    private LocalCluster(ClusterDirectory directory, ClusterFile cluster, ClusterPlan plan, Options options) {
         this.directory = directory;
         this.cluster = cluster;
         this.options = options;
         this.probe = new ReadinessProbe(cluster);
-        this.trunkRelayAddresses = openRelays(ClusterDirectory.PHONES);
-        for (String nodeId : options.faultTargets().slowLinkNodeIds()) {
-            URI url = cluster.getNode(nodeId).getUri();
-            relayUrls.put(
-                    nodeId,
-                    url.getScheme() + "://" + relays.openHttpRelay(nodeId, HostPort.valueOf(url.getAuthority())));
-        }
+        this.siteNetwork = new SiteNetwork(options.sites());
+        this.relays = siteNetwork.getRelays();
+        this.dialAddresses = new DialAddresses(
+                cluster,
+                plan.nodes().stream().collect(Collectors.toMap(NodePlan::id, NodePlan::site)),
+                options.faultTargets(),
+                siteNetwork);
     }
 
     /**
@@ -85,7 +92,7 @@ public final class LocalCluster implements AutoCloseable {
         ClusterFile cluster = directory
                 .findExistingCluster()
                 .orElseGet(() -> ClusterInitializer.createFiles(plan.withSettings(Map.of()), directory));
-        var localCluster = new LocalCluster(directory, cluster, options);
+        var localCluster = new LocalCluster(directory, cluster, plan, options);
         Runtime.getRuntime().addShutdownHook(new Thread(localCluster::close, "stop-cluster"));
         try {
             localCluster.startProcesses(plan.settings());
@@ -99,11 +106,16 @@ public final class LocalCluster implements AutoCloseable {
 
     /** Returns the cluster with its current process ids, and with the addresses that clients and trunks must dial. */
     public ClusterFile getClusterFile() {
-        return cluster.withNodes(describeNodes()
-                .map(node -> node.withAddresses(
-                        relayUrls.getOrDefault(node.id(), node.url()),
-                        Objects.toString(trunkRelayAddresses.get(node.id()), node.peerAddress())))
-                .toList());
+        return getClusterFile(DialAddresses.NO_SITE);
+    }
+
+    /** Like {@link #getClusterFile()}, for the clients and trunks of {@code site}. */
+    public ClusterFile getClusterFile(String site) {
+        return describeProcesses(getClientView(site));
+    }
+
+    public SiteNetwork getSiteNetwork() {
+        return siteNetwork;
     }
 
     public ProcessHandle getProcess(String nodeId) {
@@ -112,7 +124,7 @@ public final class LocalCluster implements AutoCloseable {
 
     /** Returns whether {@link #getClusterFile} gives clients the URL of a relay for the node. */
     public boolean hasHttpRelay(String nodeId) {
-        return relayUrls.containsKey(nodeId);
+        return options.faultTargets().slowLinkNodeIds().contains(nodeId);
     }
 
     public Path getLogFile(String nodeId) {
@@ -236,7 +248,7 @@ public final class LocalCluster implements AutoCloseable {
             processes.values().forEach(ChildProcess::requestTermination);
             processes.values().forEach(ChildProcess::waitForTermination);
             probe.close();
-            relays.close();
+            siteNetwork.close();
         }
     }
 
@@ -250,7 +262,11 @@ public final class LocalCluster implements AutoCloseable {
             // All nodes would warm up at once on this machine, with no live call that a cold node could stall.
             writeOverrides(
                     node.id(),
-                    Map.of("warm_up_new_cluster", false, "peer", Map.of("dial_addresses", openRelays(node.id()))),
+                    Map.of(
+                            "warm_up_new_cluster",
+                            false,
+                            "peer",
+                            Map.of("dial_addresses", dialAddresses.openNodeRelays(node.id()))),
                     settings);
             dataDirectories.put(
                     node.id(), NodeConfig.read(getConfigFiles(node.id())).dataDir());
@@ -261,24 +277,31 @@ public final class LocalCluster implements AutoCloseable {
         // Scripts wait for cluster.json, so it must not exist until the cluster is ready.
         cluster.write(directory.getBackupClusterFile());
         PrivateFiles.deleteFile(directory.getClusterFile());
+        directory.deleteSiteClusterFiles();
 
         boolean copied = dataDirectories.values().stream().anyMatch(LocalCluster::isCopy);
         cluster.nodes().forEach(node -> startProcess(node.id(), createNodeCommand(node)));
         if (options.runPhones()) {
-            writeOverrides(ClusterDirectory.PHONES, Map.of("dial_addresses", trunkRelayAddresses), Map.of());
+            String site = options.sites().names().stream().findFirst().orElse(DialAddresses.NO_SITE);
+            Map<String, HostPort> relayedNodes = TrunkConfig.listSwitchNodes(getClientView(site));
+            relayedNodes
+                    .entrySet()
+                    .removeAll(TrunkConfig.listSwitchNodes(cluster).entrySet());
+            writeOverrides(ClusterDirectory.PHONES, Map.of("dial_addresses", relayedNodes), Map.of());
             List<Path> configFiles =
                     List.of(directory.getPhonesConfigFile(), directory.getOverridesFile(ClusterDirectory.PHONES));
             startProcess(ClusterDirectory.PHONES, JvmCommands.createPhonesCommand(configFiles));
         }
         if (copied) {
             // The recover command needs cluster.json.
-            cluster.withNodes(describeNodes().toList()).write(directory.getClusterFile());
+            describeProcesses(cluster).write(directory.getClusterFile());
             LOGGER.warn(
                     "Data directories are copies. If the cluster waits, run: callswitch recover --cluster {}",
                     directory.getClusterFile());
         }
         cluster.nodes().forEach(node -> probe.waitUntilReady(node, getChild(node.id()), processes.values()));
-        cluster.withNodes(describeNodes().toList()).write(directory.getClusterFile());
+        options.sites().names().forEach(site -> getClusterFile(site).write(directory.getSiteClusterFile(site)));
+        describeProcesses(cluster).write(directory.getClusterFile());
     }
 
     private static boolean isCopy(Path dataDirectory) {
@@ -294,15 +317,8 @@ public final class LocalCluster implements AutoCloseable {
         processes.put(name, new ChildProcess(name, command, getLogFile(name)));
     }
 
-    private Map<String, HostPort> openRelays(String dialerId) {
-        Map<String, HostPort> addresses = new LinkedHashMap<>();
-        for (ClusterFile.Node node : cluster.nodes()) {
-            if (options.faultTargets().isRelayed(dialerId)
-                    || options.faultTargets().isRelayed(node.id())) {
-                addresses.put(node.id(), relays.openRelay(dialerId, node.id(), HostPort.valueOf(node.peerAddress())));
-            }
-        }
-        return addresses;
+    private ClusterFile getClientView(String site) {
+        return clientViewsBySite.computeIfAbsent(site, dialAddresses::openClientRelays);
     }
 
     private void writeOverrides(String name, Map<String, Object> defaults, Map<String, String> settings) {
@@ -313,10 +329,11 @@ public final class LocalCluster implements AutoCloseable {
                 "# Each start of the local cluster replaces this file.\n" + ConfigFiles.formatYaml(overrides));
     }
 
-    private Stream<ClusterFile.Node> describeNodes() {
-        return cluster.nodes().stream()
+    private ClusterFile describeProcesses(ClusterFile view) {
+        return view.withNodes(view.nodes().stream()
                 .map(node -> node.withProcess(getProcess(node.id()).pid(), createNodeCommand(node))
-                        .withDataDir(Objects.requireNonNull(dataDirectories.get(node.id()))));
+                        .withDataDir(Objects.requireNonNull(dataDirectories.get(node.id()))))
+                .toList());
     }
 
     private List<String> createNodeCommand(ClusterFile.Node node) {

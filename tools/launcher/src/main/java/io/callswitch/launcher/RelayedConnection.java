@@ -28,7 +28,10 @@ final class RelayedConnection {
 
     /** Connects, closes, pauses or resumes the sockets, as the route's faults require. */
     void updateSockets() {
-        boolean cut = route.isCut();
+        boolean forwardCut = route.isCut(/* fromDialer= */ true);
+        boolean backwardCut = route.isCut(/* fromDialer= */ false);
+        // Opening and closing a connection need both directions.
+        boolean cut = forwardCut || backwardCut;
         if (outbound == null) {
             if (!inbound.socket.isOpen()) {
                 route.removeConnection(this);
@@ -40,8 +43,8 @@ final class RelayedConnection {
             inbound.closeAfterWrites();
             outbound.closeAfterWrites();
         } else {
-            inbound.setReading(!cut && outbound.socket.isActive() && outbound.socket.isWritable());
-            outbound.setReading(!cut && inbound.socket.isWritable());
+            inbound.setReading(!forwardCut && outbound.socket.isActive() && outbound.socket.isWritable());
+            outbound.setReading(!backwardCut && inbound.socket.isWritable());
         }
     }
 
@@ -80,6 +83,7 @@ final class RelayedConnection {
                         Math.max(transmissionNanos, link.reserveBytes(buffer.readableBytes(), System.nanoTime()));
                 delayNanos += link.delayNanos;
             }
+            route.countBytes(fromDialer, buffer.readableBytes());
             delayedBuffers.add(buffer);
             if (transmissionNanos > 0) {
                 transmittingCount++;

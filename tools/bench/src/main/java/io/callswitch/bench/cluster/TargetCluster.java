@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
@@ -29,29 +30,42 @@ public final class TargetCluster implements AutoCloseable {
     private final ClusterFile clusterFile;
     private final @Nullable LocalCluster localCluster;
     private final String runId = "bench-" + Integer.toHexString(new SecureRandom().nextInt());
-    private final List<URI> entryNodeUrls;
     private final EventLoopScheduler scheduler = ClientSchedulers.startScheduler("control");
     private final CallswitchClient client;
     private final Map<String, CallswitchClient> clientsByNodeId = new LinkedHashMap<>();
+    private final TargetSites sites;
 
     /** {@code localCluster} is null for a cluster whose processes this run does not control. */
     public TargetCluster(ClusterFile clusterFile, @Nullable LocalCluster localCluster) {
+        this(clusterFile, localCluster, List.of(), _ -> clusterFile);
+    }
+
+    /** {@code clusterFileOfSite} returns the addresses for the clients of each of the workload's {@code siteNames}. */
+    public TargetCluster(
+            ClusterFile clusterFile,
+            @Nullable LocalCluster localCluster,
+            List<String> siteNames,
+            Function<String, ClusterFile> clusterFileOfSite) {
         this.clusterFile = clusterFile;
         this.localCluster = localCluster;
-        entryNodeUrls = Stream.concat(
-                        clusterFile.getUris(NodeRole.SWITCH).stream(), clusterFile.getUris(NodeRole.GATEWAY).stream())
-                .distinct()
-                .toList();
-        client = configureClient(scheduler).build();
+        client = configureClient(scheduler, clusterFile).build();
         clusterFile
                 .nodes()
                 .forEach(node -> clientsByNodeId.put(
                         node.id(),
-                        configureClient(scheduler)
+                        configureClient(scheduler, clusterFile)
                                 .nodeUrls(node.url())
                                 .requestTimeout(SCRAPE_TIMEOUT)
                                 .failoverTimeout(SCRAPE_TIMEOUT)
                                 .build()));
+        sites = siteNames.isEmpty()
+                ? new TargetSites(clusterFile)
+                : new TargetSites(
+                        siteNames, client.getAdministration().getCluster().join(), clusterFileOfSite);
+    }
+
+    public TargetSites getSites() {
+        return sites;
     }
 
     public ClusterFile getClusterFile() {
@@ -76,7 +90,13 @@ public final class TargetCluster implements AutoCloseable {
     }
 
     public int getEntryNodeCount() {
-        return entryNodeUrls.size();
+        return listEntryNodes(clusterFile).size();
+    }
+
+    /** Returns the indexes of the entry nodes that the clients of {@code site} use while those are healthy. */
+    public List<Integer> listEntryNodeIndexes(String site) {
+        List<ClusterFile.Node> nodes = listEntryNodes(clusterFile);
+        return sites.selectNearest(site, nodes).stream().map(nodes::indexOf).toList();
     }
 
     /** Returns the switch nodes, which are also the first entry nodes, in the same order. */
@@ -90,29 +110,38 @@ public final class TargetCluster implements AutoCloseable {
         return List.copyOf(clientsByNodeId.keySet());
     }
 
-    /** Returns the URL of the gateway {@code nodeId}, or of every gateway if that is null. */
-    public List<URI> getGatewayUrls(@Nullable String nodeId) {
+    /** Returns the URL at which {@code site} reaches the gateway {@code nodeId}, or those of its own gateways if that is null. */
+    public List<URI> getGatewayUrls(String site, @Nullable String nodeId) {
+        ClusterFile siteFile = sites.getClusterFile(site);
         if (nodeId == null) {
-            return clusterFile.getUris(NodeRole.GATEWAY);
+            return sites.selectNearest(site, siteFile.getNodesWithRole(NodeRole.GATEWAY)).stream()
+                    .map(ClusterFile.Node::getUri)
+                    .toList();
         }
         if (!clusterFile.getNode(nodeId).roles().contains(NodeRole.GATEWAY)) {
             throw new LaunchException(
                     "A consumer group names the gateway " + nodeId + ", which does not have that role.");
         }
-        return List.of(clusterFile.getNode(nodeId).getUri());
+        return List.of(siteFile.getNode(nodeId).getUri());
     }
 
     /** Returns the part of the gateways that clients reach through a relay in this process. */
     public double getRelayedGatewayFraction() {
-        return clusterFile.getNodesWithRole(NodeRole.GATEWAY).stream()
-                .mapToInt(node -> localCluster != null && localCluster.hasHttpRelay(node.id()) ? 1 : 0)
-                .average()
-                .orElse(0);
+        int siteCount = sites.getNames().size();
+        // The streams of a site that has lost its gateways use those of another one.
+        double lostSiteFraction = localCluster != null && siteCount > 1 ? 1.0 / siteCount : 0;
+        return Math.min(
+                1,
+                lostSiteFraction
+                        + clusterFile.getNodesWithRole(NodeRole.GATEWAY).stream()
+                                .mapToInt(node -> localCluster != null && localCluster.hasHttpRelay(node.id()) ? 1 : 0)
+                                .average()
+                                .orElse(0));
     }
 
-    /** Configures a client that runs on {@code clientScheduler}. */
-    public ClientBuilder configureClient(EventLoopScheduler clientScheduler, Workload.Retries retries) {
-        return configureClient(clientScheduler)
+    /** Configures a client of {@code site} that runs on {@code clientScheduler}. */
+    public ClientBuilder configureClient(EventLoopScheduler clientScheduler, Workload.Retries retries, String site) {
+        return configureClient(clientScheduler, sites.getClusterFile(site))
                 .requestTimeout(Duration.ofMillis(retries.timeoutMs()))
                 .failoverTimeout(Duration.ofMillis(retries.failoverTimeoutMs()));
     }
@@ -132,10 +161,19 @@ public final class TargetCluster implements AutoCloseable {
         scheduler.close();
     }
 
-    private ClientBuilder configureClient(EventLoopScheduler clientScheduler) {
+    private static List<ClusterFile.Node> listEntryNodes(ClusterFile clusterFile) {
+        return Stream.of(NodeRole.SWITCH, NodeRole.GATEWAY)
+                .flatMap(role -> clusterFile.getNodesWithRole(role).stream())
+                .distinct()
+                .toList();
+    }
+
+    private static ClientBuilder configureClient(EventLoopScheduler clientScheduler, ClusterFile clusterFile) {
         ClientBuilder builder = CallswitchClient.builder()
                 .token(clusterFile.token())
-                .nodeUrls(entryNodeUrls)
+                .nodeUrls(listEntryNodes(clusterFile).stream()
+                        .map(ClusterFile.Node::getUri)
+                        .toList())
                 .gatewayUrls(clusterFile.getUris(NodeRole.GATEWAY))
                 .eventLoops(clientScheduler.getEventLoop(), Sockets.getChannelClass());
         return clusterFile.tls() == null

@@ -48,15 +48,19 @@ public final class ConsumerFleet implements AutoCloseable {
     private final RunClock clock;
     private final Checker checker;
     private final List<StreamSpecification> specifications;
-    private final int liveThreadCount;
     private final RunSubscriptions subscriptions;
     private final OtherCallsStalls otherCallsStalls;
     private final FeedObserver observer;
     private final List<ConsumerThread> threads = new ArrayList<>();
+    private final Map<Pool, List<ConsumerThread>> threadsByPool = new HashMap<>();
+    private final Map<String, Integer> consumerCountsBySite = new HashMap<>();
     private final List<CheckedConsumer> consumers = new ArrayList<>();
 
     // An abandoned subscription would extend the cluster's retention.
     private final Thread cleanupHook = new Thread(this::deleteSubscriptions, "delete-subscriptions");
+
+    /** The threads of a site's live groups, or of its other groups. */
+    private record Pool(String site, boolean live) {}
 
     private record ConsumerThread(
             EventLoopScheduler scheduler, CallswitchClient client, DeliveryStatistics statistics) {}
@@ -78,18 +82,11 @@ public final class ConsumerFleet implements AutoCloseable {
         subscriptions = new RunSubscriptions(cluster);
         otherCallsStalls = new OtherCallsStalls(cluster.getSwitchNodeIds());
         observer = new FeedObserver(clock, otherCallsStalls);
-        // With a multiple of the gateways' number, each thread reads one gateway, which then wakes fewer threads.
-        int gatewayCount = cluster.getGatewayUrls(null).size();
-        liveThreadCount = threadCount < gatewayCount ? threadCount : threadCount / gatewayCount * gatewayCount;
-        int poolCount = specifications.stream().allMatch(StreamSpecification::live) ? 1 : 2;
-        for (int index = 0; index <= poolCount * liveThreadCount; index++) {
-            EventLoopScheduler scheduler = ClientSchedulers.startScheduler(
-                    "consumers-" + index, ClientPacing.selectForPlan(plan).consumerCycleMicros());
-            threads.add(new ConsumerThread(
-                    scheduler,
-                    cluster.configureClient(scheduler, plan.workload().retries())
-                            .build(),
-                    new DeliveryStatistics()));
+        addThread(plan.listOwnSites().getFirst());
+        int siteThreadCount = Math.max(1, threadCount / plan.listOwnSites().size());
+        for (StreamSpecification stream : specifications) {
+            threadsByPool.computeIfAbsent(
+                    new Pool(stream.site(), stream.live()), pool -> addThreads(pool.site(), siteThreadCount));
         }
     }
 
@@ -268,6 +265,25 @@ public final class ConsumerFleet implements AutoCloseable {
         deleteSubscriptions();
     }
 
+    private List<ConsumerThread> addThreads(String site, int maxCount) {
+        // With a multiple of the gateways' number, each thread reads one gateway, which then wakes fewer threads.
+        int gatewayCount = cluster.getGatewayUrls(site, null).size();
+        return Stream.generate(() -> addThread(site))
+                .limit(maxCount < gatewayCount ? maxCount : maxCount - maxCount % gatewayCount)
+                .toList();
+    }
+
+    private ConsumerThread addThread(String site) {
+        EventLoopScheduler scheduler = ClientSchedulers.startScheduler(
+                "consumers-" + threads.size(), ClientPacing.selectForPlan(plan).consumerCycleMicros());
+        threads.add(new ConsumerThread(
+                scheduler,
+                cluster.configureClient(scheduler, plan.workload().retries(), site)
+                        .build(),
+                new DeliveryStatistics()));
+        return threads.getLast();
+    }
+
     private void deleteSubscriptions() {
         if (!cluster.isLocal()) {
             runConcurrently(subscriptions.listOwnedSubscriptions(), subscriptions::deleteWhenUnused);
@@ -276,17 +292,19 @@ public final class ConsumerFleet implements AutoCloseable {
 
     private CheckedConsumer addConsumer(StreamSpecification specification, long afterOffset) {
         int index = consumers.size();
+        String site = specification.site();
+        int indexInSite = consumerCountsBySite.merge(site, 1, Integer::sum) - 1;
         // Otherwise the unfiltered consumers of every partition would start at the same gateway.
-        int placementIndex = index
+        int placementIndex = indexInSite
                 + (plan.partition().number() - 1)
                         * (int) specifications.stream()
                                 .takeWhile(StreamSpecification::canSupplyHistory)
                                 .count();
-        ConsumerThread thread = threads.get(
-                index == 0 ? 0 : 1 + index % liveThreadCount + (specification.live() ? 0 : liveThreadCount));
+        List<ConsumerThread> pool = Objects.requireNonNull(threadsByPool.get(new Pool(site, specification.live())));
+        ConsumerThread thread = index == 0 ? threads.getFirst() : pool.get(indexInSite % pool.size());
         ConsumerGroup group = specification.group();
         Filter filter = specification.filter();
-        List<URI> gatewayUrls = cluster.getGatewayUrls(group.gateway());
+        List<URI> gatewayUrls = cluster.getGatewayUrls(site, group.gateway());
         ConsumerBuilder builder = (group.ephemeral()
                         ? thread.client().consumeEvents(filter)
                         : thread.client().consumeSubscription(specification.name()))
@@ -300,7 +318,7 @@ public final class ConsumerFleet implements AutoCloseable {
                                 / gatewayUrls.size()
                                 % group.transports().size()));
         DeliveryStatistics.Group statistics =
-                thread.statistics().addConsumer(specification.groupName(), specification.live());
+                thread.statistics().addConsumer(specification.groupName(), site, specification.live());
         if (group.partitions() > 1) {
             builder.partition(specification.partitionIndex());
         }

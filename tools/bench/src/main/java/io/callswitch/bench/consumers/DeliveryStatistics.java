@@ -5,18 +5,23 @@ import io.callswitch.bench.measurement.Latency;
 import io.callswitch.bench.measurement.LatencyTimeline;
 import io.callswitch.bench.measurement.MeasuredOnly;
 import io.callswitch.bench.measurement.RunClock;
+import io.callswitch.bench.workload.Site;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import org.HdrHistogram.Histogram;
 
 /** The latencies that one consumer thread, or all together, observed. An action belongs to its scheduled time. */
 public final class DeliveryStatistics {
 
-    private final Map<String, Group> groups = new LinkedHashMap<>();
+    private final Map<GroupKey, Group> groups = new LinkedHashMap<>();
     /** Only {@link #addAll} fills it. */
     private final LatencyTimeline liveTimeline = new LatencyTimeline();
 
     private final Histogram recentLiveLatencies = Latency.createHistogram();
+
+    private record GroupKey(String name, String site) {}
 
     /** One consumer group's part of the measurement. */
     public static final class Group {
@@ -48,13 +53,36 @@ public final class DeliveryStatistics {
         }
     }
 
-    public Group getGroup(String name) {
-        return groups.computeIfAbsent(name, _ -> new Group());
+    /** Returns the part of a group that is in {@code site}. */
+    public Group getGroup(String name, String site) {
+        return groups.computeIfAbsent(new GroupKey(name, site), _ -> new Group());
+    }
+
+    /** Returns the deliveries to a group in all sites. */
+    public LatencyTimeline collectTimeline(String groupName) {
+        var total = new LatencyTimeline();
+        groups.forEach((key, group) -> {
+            if (key.name().equals(groupName)) {
+                total.addAll(group.timeline);
+            }
+        });
+        return total;
+    }
+
+    /** Returns the deliveries to each live group by site, or nothing for a workload without sites. */
+    public Map<String, List<LatencyTimeline>> getLiveTimelinesBySite() {
+        Map<String, List<LatencyTimeline>> timelines = new LinkedHashMap<>();
+        groups.forEach((key, group) -> {
+            if (group.live && !key.site().equals(Site.UNNAMED)) {
+                timelines.computeIfAbsent(key.site(), _ -> new ArrayList<>()).add(group.timeline);
+            }
+        });
+        return timelines;
     }
 
     /** Only the thread that collects the statistics may call it. The consumer's thread does not read {@code groups}. */
-    Group addConsumer(String groupName, boolean live) {
-        Group group = getGroup(groupName);
+    Group addConsumer(String groupName, String site, boolean live) {
+        Group group = getGroup(groupName, site);
         group.consumerCount++;
         group.live = live;
         return group;
@@ -98,8 +126,8 @@ public final class DeliveryStatistics {
     }
 
     void addAll(DeliveryStatistics other) {
-        other.groups.forEach((name, source) -> {
-            Group target = getGroup(name);
+        other.groups.forEach((key, source) -> {
+            Group target = getGroup(key.name(), key.site());
             target.getLatencies().add(source.getLatencies());
             target.getTransferLatencies().add(source.getTransferLatencies());
             target.timeline.addAll(source.timeline);

@@ -27,15 +27,17 @@ record StreamSpecification(
         String name,
         int partitionIndex,
         boolean shared,
+        String site,
         String groupName,
         ConsumerGroup group,
         Filter filter,
         boolean live,
         boolean canSupplyHistory) {
 
-    /** Processes take a group's consumers in turn. They take partitions in consecutive ranges, so that few subscriptions are shared. */
+    /** Sites and processes take a group's consumers in turn. They take partitions in consecutive ranges, so that few subscriptions are shared. */
     static List<StreamSpecification> listStreams(TrafficPlan plan, String runId, @Nullable Instant startTime) {
         List<StreamSpecification> streams = new ArrayList<>();
+        List<String> sites = plan.listOwnSites();
         int consumerCount = 0;
         for (var entry : plan.workload().consumers().entrySet()) {
             ConsumerGroup group = entry.getValue();
@@ -49,6 +51,7 @@ record StreamSpecification(
                             name,
                             partitionIndex,
                             shared,
+                            sites.get(index % sites.size()),
                             entry.getKey(),
                             group,
                             filters.get(index),

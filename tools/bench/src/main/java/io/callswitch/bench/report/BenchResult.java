@@ -4,12 +4,15 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import io.callswitch.bench.measurement.Latency;
 import io.callswitch.bench.workload.Limit;
+import io.callswitch.bench.workload.Site;
 import io.callswitch.client.model.Json;
 import io.callswitch.launcher.LaunchException;
 import java.nio.file.Path;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 
@@ -45,6 +48,7 @@ public record BenchResult(
         List<Limit> limits,
         List<FaultResult> faults,
         List<GroupResult> consumerGroups,
+        List<SiteLinkResult> siteLinks,
         List<NodeResult> nodes,
         ServerProfile serverProfile,
         Checked checked,
@@ -62,15 +66,27 @@ public record BenchResult(
     /** Which of several generators a result is from, and the encoded histograms from which {@link ResultMerger} works. */
     public record PartitionResult(int number, int count, Map<String, String> histograms) {}
 
-    /** One consumer group. It is {@code live} unless the workload delays it. {@code consumerCount} counts each partition. */
+    /** One consumer group, or its part in one {@code site}. It is {@code live} unless the workload delays it. {@code consumerCount} counts each partition. */
     public record GroupResult(
             String name,
+            String site,
             int consumerCount,
             double subscriptionCount,
             boolean live,
             double deliveriesPerSecond,
             Latency latencyMs,
-            Latency transferLatencyMs) {}
+            Latency transferLatencyMs) {
+        public GroupResult {
+            site = Objects.requireNonNullElse(site, Site.UNNAMED);
+        }
+    }
+
+    /** The latencies of the worst live consumer group of one site, and the longest one of any. */
+    public record SiteResult(String name, Latency latencyMs, Latency transferLatencyMs, double stallMs) {}
+
+    /** The link between two sites: the round trip that its relays gave, and both directions' traffic between servers. */
+    public record SiteLinkResult(
+            List<String> sites, Latency roundTripMs, double serverBytesPerSecond, double serverBytesPerEvent) {}
 
     /** One node's mean CPU use and peak memory. */
     public record NodeResult(String id, double cpuCores, double rssMib) {}
@@ -108,7 +124,27 @@ public record BenchResult(
     /** Returns the longest latency of any action in any live consumer group. */
     @JsonProperty(access = JsonProperty.Access.READ_ONLY)
     public double getStallMs() {
+        return findStallMs(consumerGroups);
+    }
+
+    /** Returns the sites that have live consumers, or none for a workload without sites. */
+    @JsonProperty(access = JsonProperty.Access.READ_ONLY)
+    public List<SiteResult> getSites() {
         return consumerGroups.stream()
+                .filter(group -> group.live() && !group.site().equals(Site.UNNAMED))
+                .collect(Collectors.groupingBy(GroupResult::site, LinkedHashMap::new, Collectors.toList()))
+                .entrySet()
+                .stream()
+                .map(site -> new SiteResult(
+                        site.getKey(),
+                        Measurements.findWorstLatency(site.getValue(), GroupResult::latencyMs),
+                        Measurements.findWorstLatency(site.getValue(), GroupResult::transferLatencyMs),
+                        findStallMs(site.getValue())))
+                .toList();
+    }
+
+    private static double findStallMs(List<GroupResult> groups) {
+        return groups.stream()
                 .filter(GroupResult::live)
                 .mapToDouble(group -> group.latencyMs().max())
                 .max()

@@ -26,6 +26,7 @@ public record FaultResult(
         long electionCount,
         long handoffCount,
         double gatewayGrowthMib,
+        List<SiteEffect> sites,
         @Nullable Double offlineMs,
         @Nullable Surge surge,
         double catchUpMs,
@@ -38,6 +39,10 @@ public record FaultResult(
 
     /** How long a group that the fault paused or connected was behind, and how many actions it received a second meanwhile. */
     public record CatchUp(String name, double durationMs, double actionsPerSecond) {}
+
+    /** What the consumers of one site saw: until the repair, from 3 s into the fault until the repair, and afterwards. */
+    public record SiteEffect(
+            String name, double onsetStallMs, @Nullable Double sustainedP99Ms, double returnStallMs) {}
 
     /** The event rates of a surge: the mean that was offered, and the highest and lowest that were delivered. */
     public record Surge(double offeredEventsPerSecond, double capacityEventsPerSecond, double lowestEventsPerSecond) {}

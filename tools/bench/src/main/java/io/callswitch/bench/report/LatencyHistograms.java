@@ -43,9 +43,15 @@ final class LatencyHistograms {
     }
 
     BenchResult.GroupResult createGroupResult(
-            String name, int consumerCount, double subscriptionCount, boolean live, double deliveriesPerSecond) {
+            String name,
+            String site,
+            int consumerCount,
+            double subscriptionCount,
+            boolean live,
+            double deliveriesPerSecond) {
         return new BenchResult.GroupResult(
                 name,
+                site,
                 consumerCount,
                 subscriptionCount,
                 live,

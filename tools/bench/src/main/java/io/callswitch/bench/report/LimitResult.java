@@ -2,7 +2,9 @@ package io.callswitch.bench.report;
 
 import io.callswitch.bench.workload.Fault;
 import io.callswitch.bench.workload.Limit;
+import java.util.Locale;
 import java.util.OptionalDouble;
+import java.util.function.Predicate;
 import java.util.stream.DoubleStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +34,10 @@ public record LimitResult(Limit limit, @Nullable Double value, boolean missed) {
         Stream<BenchResult.GroupResult> groups =
                 result.consumerGroups().stream().filter(group -> group.name().equals(groupName));
         return switch (limit.figure()) {
+            case P50_MS ->
+                result.consumerGroups().stream()
+                        .filter(BenchResult.GroupResult::live)
+                        .mapToDouble(group -> group.latencyMs().p50());
             case P99_MS ->
                 groupName == null
                         ? DoubleStream.of(result.latencyMs().p99())
@@ -61,6 +67,19 @@ public record LimitResult(Limit limit, @Nullable Double value, boolean missed) {
             case COMMAND_RECOVERY_MS -> faults.mapToDouble(FaultResult::commandRecoveryMs);
             case CONSUMER_RECOVERY_MS -> faults.mapToDouble(FaultResult::consumerRecoveryMs);
             case GATEWAY_GROWTH_MIB -> faults.mapToDouble(FaultResult::gatewayGrowthMib);
+            case SITE_LOSS_STALL_MS ->
+                streamSiteEffects(faults, type -> type.isSiteFault() && type != Fault.Type.DRAIN_SITE)
+                        .mapToDouble(FaultResult.SiteEffect::onsetStallMs);
+            case SITE_DRAIN_STALL_MS ->
+                streamSiteEffects(faults, type -> type == Fault.Type.DRAIN_SITE)
+                        .mapToDouble(FaultResult.SiteEffect::onsetStallMs);
+            case SITE_RETURN_STALL_MS ->
+                streamSiteEffects(faults, Fault.Type::isSiteFault).mapToDouble(FaultResult.SiteEffect::returnStallMs);
+            case CROSS_SITE_BYTES_PER_EVENT ->
+                result.siteLinks().stream()
+                        .mapToDouble(BenchResult.SiteLinkResult::serverBytesPerEvent)
+                        .reduce(Double::sum)
+                        .stream();
             case CAPACITY_FRACTION ->
                 faults.flatMap(fault -> Stream.ofNullable(fault.surge()))
                         .mapToDouble(surge -> surge.lowestEventsPerSecond() / surge.capacityEventsPerSecond());
@@ -70,6 +89,13 @@ public record LimitResult(Limit limit, @Nullable Double value, boolean missed) {
     private static Stream<FaultResult.CatchUp> streamCatchUps(Stream<FaultResult> faults, @Nullable String groupName) {
         return faults.flatMap(fault -> fault.groups().stream())
                 .filter(catchUp -> catchUp.name().equals(groupName));
+    }
+
+    private static Stream<FaultResult.SiteEffect> streamSiteEffects(
+            Stream<FaultResult> faults, Predicate<Fault.Type> condition) {
+        return faults.filter(
+                        fault -> condition.test(Fault.Type.valueOf(fault.type().toUpperCase(Locale.ROOT))))
+                .flatMap(fault -> fault.sites().stream());
     }
 
     private static DoubleStream streamPresent(Stream<@Nullable Double> values) {

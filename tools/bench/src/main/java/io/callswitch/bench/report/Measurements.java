@@ -1,6 +1,7 @@
 package io.callswitch.bench.report;
 
 import io.callswitch.bench.cluster.NodeUsage;
+import io.callswitch.bench.cluster.SiteLinkMonitor;
 import io.callswitch.bench.consumers.DeliveryStatistics;
 import io.callswitch.bench.consumers.FeedCounts;
 import io.callswitch.bench.measurement.Latency;
@@ -10,6 +11,7 @@ import io.callswitch.bench.report.BenchResult.PromiseResult;
 import io.callswitch.bench.report.BenchResult.Second;
 import io.callswitch.bench.traffic.ActionStatistics;
 import io.callswitch.bench.traffic.TrafficPlan;
+import io.callswitch.bench.workload.Site;
 import io.callswitch.bench.workload.Workload;
 import io.callswitch.checker.Verdict;
 import java.util.ArrayList;
@@ -42,6 +44,7 @@ public record Measurements(
             FeedCounts endCounts,
             Map<String, NodeUsage> usageByNodeId,
             Map<String, NodeUsage> usageByRole,
+            List<SiteLinkMonitor.Usage> siteLinks,
             double generatorCpuSeconds,
             double stealFraction) {}
 
@@ -52,9 +55,10 @@ public record Measurements(
         histograms.addHistogram(LatencyHistograms.REFUSALS, actions.getRefusalLatencies());
         histograms.addHistogram(LatencyHistograms.SCHEDULING, actions.getSchedulingDelays());
         histograms.addHistogram(LatencyHistograms.COLD_START, coldStartLatencies);
-        List<GroupResult> groups = plan.workload().consumers().keySet().stream()
-                .filter(name -> deliveries.getGroup(name).getConsumerCount() > 0)
-                .map(name -> summarizeGroup(name, plan.workload(), histograms))
+        List<GroupResult> groups = plan.listOwnSites().stream()
+                .flatMap(site -> plan.workload().consumers().keySet().stream()
+                        .filter(name -> deliveries.getGroup(name, site).getConsumerCount() > 0)
+                        .map(name -> summarizeGroup(name, site, plan.workload(), histograms)))
                 .toList();
         List<NodeResult> nodes = interval.usageByNodeId().entrySet().stream()
                 .map(node -> new NodeResult(
@@ -110,6 +114,13 @@ public record Measurements(
                 plan.workload().limits(),
                 faults,
                 groups,
+                interval.siteLinks().stream()
+                        .map(link -> new BenchResult.SiteLinkResult(
+                                link.sites(),
+                                link.roundTripMs(),
+                                toRate(link.serverBytes()),
+                                roundToThousandths((double) link.serverBytes() / Math.max(1, eventCount))))
+                        .toList(),
                 nodes,
                 ServerProfile.fromUsage(interval.usageByRole(), interval.seconds(), eventCount),
                 summarizeChecked(verdict),
@@ -141,8 +152,9 @@ public record Measurements(
         return Math.max(0, actions.getActionCount() - finalCounts.finishedMeasuredActionCount());
     }
 
-    private GroupResult summarizeGroup(String name, Workload workload, LatencyHistograms histograms) {
-        DeliveryStatistics.Group group = deliveries.getGroup(name);
+    private GroupResult summarizeGroup(String groupName, String site, Workload workload, LatencyHistograms histograms) {
+        DeliveryStatistics.Group group = deliveries.getGroup(groupName, site);
+        String name = site.equals(Site.UNNAMED) ? groupName : groupName + "@" + site;
         histograms.addHistogram(
                 LatencyHistograms.GROUP_PREFIX + name,
                 addUnfinishedActions(
@@ -155,10 +167,12 @@ public record Measurements(
                         finalCounts.finishedMeasuredTransferCount()));
         return histograms.createGroupResult(
                 name,
+                site,
                 group.getConsumerCount(),
                 (double) group.getConsumerCount()
-                        / Objects.requireNonNull(workload.consumers().get(name)).partitions(),
-                workload.isLiveGroup(name),
+                        / Objects.requireNonNull(workload.consumers().get(groupName))
+                                .partitions(),
+                workload.isLiveGroup(groupName),
                 toRate(group.getDeliveryCount()));
     }
 

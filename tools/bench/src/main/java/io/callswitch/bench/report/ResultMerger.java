@@ -91,6 +91,7 @@ public final class ResultMerger {
                 first.limits(),
                 mergeFaults(),
                 groups,
+                first.siteLinks(),
                 first.nodes(),
                 first.serverProfile(),
                 mergeChecked(results.stream().map(BenchResult::checked).toList()),
@@ -107,6 +108,7 @@ public final class ResultMerger {
     private GroupResult mergeGroup(List<GroupResult> parts) {
         return histograms.createGroupResult(
                 parts.getFirst().name(),
+                parts.getFirst().site(),
                 (int) sumCounts(parts, GroupResult::consumerCount),
                 sumRates(parts, GroupResult::subscriptionCount),
                 parts.getFirst().live(),
@@ -144,6 +146,7 @@ public final class ResultMerger {
                 first.electionCount(),
                 first.handoffCount(),
                 first.gatewayGrowthMib(),
+                mergeSiteEffects(parts),
                 first.offlineMs(),
                 first.surge(),
                 findMaximum(parts, FaultResult::catchUpMs),
@@ -156,6 +159,20 @@ public final class ResultMerger {
                 parts.getFirst().name(),
                 findMaximum(parts, FaultResult.CatchUp::durationMs),
                 sumRates(parts, FaultResult.CatchUp::actionsPerSecond));
+    }
+
+    private static List<FaultResult.SiteEffect> mergeSiteEffects(List<FaultResult> parts) {
+        return parts.stream()
+                .flatMap(part -> part.sites().stream())
+                .collect(Collectors.groupingBy(FaultResult.SiteEffect::name, LinkedHashMap::new, Collectors.toList()))
+                .values()
+                .stream()
+                .map(effects -> new FaultResult.SiteEffect(
+                        effects.getFirst().name(),
+                        findMaximum(effects, FaultResult.SiteEffect::onsetStallMs),
+                        findPresentMaximum(effects.stream().map(FaultResult.SiteEffect::sustainedP99Ms)),
+                        findMaximum(effects, FaultResult.SiteEffect::returnStallMs)))
+                .toList();
     }
 
     private static @Nullable Double findPresentMaximum(Stream<@Nullable Double> values) {

@@ -49,6 +49,7 @@ public final class TextReport {
         formatLatencies(text, result);
         text.format("%s", result.serverProfile().formatTables());
         FaultTables.formatFaults(text, result.faults());
+        SiteTables.formatSites(text, result);
         formatLimits(text, result);
         formatVerdict(text, result);
         return text.toString();

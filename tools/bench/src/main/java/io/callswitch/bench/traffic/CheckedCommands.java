@@ -6,6 +6,7 @@ import io.callswitch.client.CallswitchClient;
 import io.callswitch.client.model.CallswitchException;
 import io.callswitch.client.model.Command;
 import io.callswitch.client.model.CommandResult;
+import io.callswitch.client.model.RequestIds;
 import io.callswitch.transport.EventLoopScheduler;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -22,6 +23,7 @@ final class CheckedCommands {
     private final Checker checker;
     private final RandomGenerator random;
     private final Workload.Retries retries;
+    private final double randomRequestIdFraction;
     private int pendingCount;
 
     CheckedCommands(
@@ -29,12 +31,24 @@ final class CheckedCommands {
             CallswitchClient client,
             Checker checker,
             RandomGenerator random,
-            Workload.Retries retries) {
+            Workload workload) {
         this.scheduler = scheduler;
         this.client = client;
         this.checker = checker;
         this.random = random;
-        this.retries = retries;
+        this.retries = workload.retries();
+        this.randomRequestIdFraction = workload.randomRequestIdFraction();
+    }
+
+    /** Returns the request id of a new call, which either the application or the SDK chooses. */
+    String generateCreationId() {
+        boolean chosenBySdk = randomRequestIdFraction < 1 && random.nextDouble() >= randomRequestIdFraction;
+        return chosenBySdk ? generateSdkCreationId() : RequestIds.generateId();
+    }
+
+    /** Returns the id that {@code client} gives a creation that has none. The checker must know it before the request is sent. */
+    private String generateSdkCreationId() {
+        return RequestIds.generateId();
     }
 
     /** Sends {@code command} to {@code callId}, or creates a call if that is null. */

@@ -21,12 +21,14 @@ final class Generator {
 
     final EventLoopScheduler scheduler;
     final Sessions sessions;
+    final OtherSites.Partner partner;
     private final TrunkRuntime runtime;
     private final CallswitchClient client;
     private final StepRunner runner;
 
-    /** What all generators of a run share. */
-    record Context(TargetCluster cluster, TrafficPlan plan, RunClock clock, Checker checker, int threadCount) {}
+    /** What all generators of a site share. */
+    record Context(
+            TargetCluster cluster, TrafficPlan plan, RunClock clock, Checker checker, String site, int threadCount) {}
 
     /** Must run on the scheduler of {@code runtime}, as must every method but {@link #close}. */
     Generator(Context context, TrunkRuntime runtime, String trunkName, SplittableRandom random) {
@@ -36,10 +38,11 @@ final class Generator {
         var entryNodes = new EntryNodeSelector(
                 WeightedChoice.createZipf(
                         context.cluster().getEntryNodeCount(),
+                        context.cluster().listEntryNodeIndexes(context.site()),
                         workload.distributions().entryNodeExponent()),
                 random);
         client = context.cluster()
-                .configureClient(scheduler, workload.retries())
+                .configureClient(scheduler, workload.retries(), context.site())
                 .commandTransport(workload.commandTransport())
                 .nodeSelector(entryNodes)
                 .ownerRouting(workload.ownerRouting())
@@ -50,14 +53,14 @@ final class Generator {
                 new Timers(scheduler, context.clock()),
                 new RandomValues(context.plan(), random.split()),
                 entryNodes,
-                new CheckedCommands(scheduler, client, context.checker(), random, workload.retries()),
+                new CheckedCommands(scheduler, client, context.checker(), random, workload),
                 new CheckedPhones(runtime, trunkName, context.checker()),
                 new MeasuredOnly<>(ActionStatistics::new),
                 context.plan().partition());
         sessions = new Sessions(
-                context.plan(),
-                1.0 / context.threadCount() / context.plan().partition().count(),
-                runner);
+                context.plan(), context.plan().getOwnShare(context.site()) / context.threadCount(), runner);
+        partner = new OtherSites.Partner(
+                context.site(), context.plan().getSiteShare(context.site()) / context.threadCount(), scheduler, runner);
     }
 
     void stopActions() {

@@ -8,12 +8,14 @@ import io.callswitch.bench.workload.Step;
 import it.unimi.dsi.fastutil.doubles.DoubleArrayList;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.PrimitiveIterator;
 import java.util.function.DoubleSupplier;
 import java.util.function.LongConsumer;
 import java.util.function.ToDoubleFunction;
 import java.util.random.RandomGenerator;
 import java.util.stream.DoubleStream;
+import org.jspecify.annotations.Nullable;
 
 /** One generator thread's share of the sessions: their arrivals, conversations and activities. */
 final class Sessions {
@@ -29,6 +31,7 @@ final class Sessions {
     private final List<Session> idleSessions = new ArrayList<>();
     // The weights of idleSessions, so that a rejected sample costs no cache miss.
     private final DoubleArrayList idleWeights = new DoubleArrayList();
+    private @Nullable OtherSites otherSites;
     private int unfilledCount;
     private long warmUpStartMicros;
     private double surgeSessionRate;
@@ -45,6 +48,11 @@ final class Sessions {
                 .toArray();
         double sigma = plan.workload().distributions().activitySigma();
         maxActivityWeight = Math.exp(3 * sigma - sigma * sigma / 2);
+    }
+
+    /** Must precede the first session. */
+    void setOtherSites(OtherSites otherSites) {
+        this.otherSites = otherSites;
     }
 
     /** Sets up, evenly over the fill time, the conversations that are in progress when the first phase is steady. */
@@ -195,7 +203,7 @@ final class Sessions {
         }
 
         private void startTeardown(long micros) {
-            runner.runSteps(flow.teardown(), variables, micros, _ -> {});
+            Objects.requireNonNull(otherSites).runTeardown(flow, variables, micros);
         }
     }
 }

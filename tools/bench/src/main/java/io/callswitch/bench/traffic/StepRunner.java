@@ -75,7 +75,7 @@ record StepRunner(
             String callId = step.createsCall()
                     ? null
                     : variables.resolveTemplate(step.call()).toString();
-            String requestId = RequestIds.generateId();
+            String requestId = callId == null ? commands.generateCreationId() : RequestIds.generateId();
             int entryNodeIndex =
                     commands.knowsOwner(callId, requestId) ? ActionTagCodec.NO_ENTRY_NODE : entryNodes.reserveIndex();
             command = command.withUserData(startAction(step.getType().equals("attended_transfer"), entryNodeIndex));

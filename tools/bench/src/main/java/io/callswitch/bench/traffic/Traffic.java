@@ -22,21 +22,29 @@ public final class Traffic implements AutoCloseable {
             TargetCluster cluster, TrafficPlan plan, RunClock clock, Checker checker, int maxThreadCount, long seed) {
         this.plan = plan;
         var pacing = ClientPacing.selectForPlan(plan);
-        // Each thread writes to every node in every cycle, so an extra thread multiplies system calls on both sides.
-        int threadCount = plan.hasSurge()
-                ? maxThreadCount
-                : Math.clamp(
-                        (long) Math.ceil(plan.getPeakEventRate() / pacing.eventsPerSecondPerActionThread()),
-                        1,
-                        maxThreadCount);
-        var context = new Generator.Context(cluster, plan, clock, checker, threadCount);
         var seeds = new SplittableRandom(seed + ((plan.partition().number() - 1L) << Integer.SIZE));
-        for (int index = 0; index < threadCount; index++) {
-            String trunkName = cluster.getRunId() + "-" + index;
-            TrunkRuntime runtime = TrunkRuntime.start(cluster.getClusterFile(), trunkName, pacing.actionCycleMicros());
-            generators.add(runtime.getScheduler()
-                    .callAndWait(() -> new Generator(context, runtime, trunkName, seeds.split())));
+        // A site in which this process starts no session still runs the other_site steps of its sessions.
+        for (String site : plan.listClientSites()) {
+            // Each thread writes to every node in every cycle, so an extra thread multiplies system calls on both
+            // sides.
+            int threadCount = plan.hasSurge()
+                    ? Math.ceilDiv(maxThreadCount, plan.listOwnSites().size())
+                    : Math.clamp(
+                            (long) Math.ceil(plan.getPeakEventRate(site) / pacing.eventsPerSecondPerActionThread()),
+                            1,
+                            maxThreadCount);
+            var context = new Generator.Context(cluster, plan, clock, checker, site, threadCount);
+            for (int index = 0; index < threadCount; index++) {
+                String trunkName = cluster.getRunId() + "-" + generators.size();
+                TrunkRuntime runtime = TrunkRuntime.start(
+                        cluster.getSites().getClusterFile(site), trunkName, pacing.actionCycleMicros());
+                generators.add(runtime.getScheduler()
+                        .callAndWait(() -> new Generator(context, runtime, trunkName, seeds.split())));
+            }
         }
+        List<OtherSites.Partner> threads =
+                generators.stream().map(generator -> generator.partner).toList();
+        runOnEach(generator -> generator.sessions.setOtherSites(new OtherSites(generator.partner, threads)));
     }
 
     /** Starts to set up the initial calls. */

@@ -4,8 +4,11 @@ import io.callswitch.bench.workload.Activity;
 import io.callswitch.bench.workload.Fault;
 import io.callswitch.bench.workload.Flow;
 import io.callswitch.bench.workload.Phase;
+import io.callswitch.bench.workload.Site;
 import io.callswitch.bench.workload.Step;
 import io.callswitch.bench.workload.Workload;
+import io.callswitch.launcher.LaunchException;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.ToDoubleFunction;
 
@@ -16,9 +19,53 @@ import java.util.function.ToDoubleFunction;
  */
 public record TrafficPlan(
         Workload workload, double scale, int switchCount, double durationSeconds, Partition partition) {
+    public TrafficPlan {
+        int siteCount = listClientSites(workload).size();
+        if (partition.count() > 1 && partition.count() % siteCount != 0) {
+            throw new LaunchException(
+                    "The workload has traffic in %d sites, so --partitions must be a multiple of that, but is %d."
+                            .formatted(siteCount, partition.count()));
+        }
+    }
+
     /** Plans a run in a single process. */
     public TrafficPlan(Workload workload, double scale, int switchCount, double durationSeconds) {
         this(workload, scale, switchCount, durationSeconds, Partition.WHOLE);
+    }
+
+    /** Returns the sites that have sessions and consumers. Without sites, that is {@link Site#UNNAMED}. */
+    public List<String> listClientSites() {
+        return listClientSites(workload);
+    }
+
+    private static List<String> listClientSites(Workload workload) {
+        return workload.sites().isEmpty()
+                ? List.of(Site.UNNAMED)
+                : workload.sites().stream()
+                        .filter(site -> site.trafficShare() > 0)
+                        .map(Site::name)
+                        .toList();
+    }
+
+    /** Returns the sites whose sessions and consumers this process runs. Partitions take the sites in turn. */
+    public List<String> listOwnSites() {
+        List<String> sites = listClientSites();
+        return partition.count() == 1 ? sites : List.of(sites.get((partition.number() - 1) % sites.size()));
+    }
+
+    /** Returns the fraction of all sessions that start in {@code site}. */
+    double getSiteShare(String site) {
+        return workload.sites().stream()
+                .filter(candidate -> candidate.name().equals(site))
+                .mapToDouble(Site::trafficShare)
+                .findFirst()
+                .orElse(1);
+    }
+
+    /** Returns the fraction of all sessions that this process starts in {@code site}. */
+    double getOwnShare(String site) {
+        int processesPerSite = Math.max(1, partition.count() / listClientSites().size());
+        return listOwnSites().contains(site) ? getSiteShare(site) / processesPerSite : 0;
     }
 
     public static String formatQueue(int index) {
@@ -75,11 +122,15 @@ public record TrafficPlan(
 
     /** Returns this partition's highest event rate in any phase or burst. */
     double getPeakEventRate() {
+        return listOwnSites().stream().mapToDouble(this::getPeakEventRate).sum();
+    }
+
+    double getPeakEventRate(String site) {
         return workload.phases().stream()
                         .mapToDouble(phase -> getEventRate(phase) * phase.getMaxRateFactor())
                         .max()
                         .orElseThrow()
-                / partition.count();
+                * getOwnShare(site);
     }
 
     double getEventRate(Phase phase) {

@@ -10,12 +10,17 @@ import org.jspecify.annotations.Nullable;
 
 /** One session's variables. */
 final class Variables {
-    private final RandomValues random;
+    private RandomValues random;
     private final Map<String, String> values = new Object2ObjectArrayMap<>(8);
     private boolean payloadUsed;
 
     Variables(RandomValues random) {
         this.random = random;
+    }
+
+    /** Continues on the thread that owns {@code newRandom}. */
+    void setRandom(RandomValues newRandom) {
+        random = newRandom;
     }
 
     void setValue(String name, String value) {

@@ -1,6 +1,7 @@
 package io.callswitch.bench.traffic;
 
 import java.util.Arrays;
+import java.util.List;
 import java.util.random.RandomGenerator;
 import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
@@ -18,6 +19,13 @@ final class WeightedChoice {
 
     static WeightedChoice createZipf(int count, double exponent) {
         return new WeightedChoice(IntStream.rangeClosed(1, count).mapToDouble(rank -> Math.pow(rank, -exponent)));
+    }
+
+    /** Draws only the {@code rankedIndexes}, of the indexes below {@code count}. */
+    static WeightedChoice createZipf(int count, List<Integer> rankedIndexes, double exponent) {
+        return new WeightedChoice(IntStream.range(0, count)
+                .map(index -> rankedIndexes.indexOf(index) + 1)
+                .mapToDouble(rank -> rank == 0 ? 0 : Math.pow(rank, -exponent)));
     }
 
     int drawIndex(RandomGenerator random) {

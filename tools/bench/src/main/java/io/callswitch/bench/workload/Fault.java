@@ -12,7 +12,7 @@ import java.util.Objects;
 /**
  * One fault and its repair.
  *
- * @param target a node id, one of the selectors of this class, a consumer group or a flow; empty for a cut
+ * @param target a node id, one of the selectors of this class, a site, a consumer group or a flow; empty for a cut
  * @param afterSeconds the delay after the previous fault's repair, or after the start of the measurement
  * @param seconds the time until the repair starts
  * @param sides the node ids and selectors on each side of a cut
@@ -20,6 +20,9 @@ import java.util.Objects;
  * @param delayMs what a slow link adds to the node's output, or a slow disk to each sync
  * @param cpuFraction the part of the time for which the node may run
  * @param factor a surge's offered event rate, as a multiple of the cluster's capacity
+ * @param otherSite the other end of a site's faulty link, or empty for all of its links
+ * @param direction which directions of those links are faulty
+ * @param intervalSeconds the time between two changes of a flapping link
  */
 public record Fault(
         Type type,
@@ -30,7 +33,10 @@ public record Fault(
         double mbitPerSecond,
         double delayMs,
         double cpuFraction,
-        double factor) {
+        double factor,
+        String otherSite,
+        Direction direction,
+        double intervalSeconds) {
     /** The node that leads the feed when the fault starts. */
     public static final String FEED_LEADER = "feed_leader";
     /** The gateway with the most streams, of those that do not lead the feed when the fault starts. */
@@ -41,6 +47,8 @@ public record Fault(
     public static final String ALL_NODES = "all_nodes";
     /** Every switch node at once. */
     public static final String SWITCH_NODES = "switch_nodes";
+    /** Every site, one after another. */
+    public static final String EACH_SITE = "each_site";
 
     /** Every gateway at once. */
     public static final String GATEWAY_NODES = "gateway_nodes";
@@ -58,8 +66,26 @@ public record Fault(
         checkUsage(type, "sides", !sides.isEmpty(), type == Type.CUT);
         checkUsage(type, "cpu_fraction", cpuFraction != 0, type == Type.LIMIT_CPU);
         checkUsage(type, "factor", factor != 0, type == Type.SURGE);
-        if (type != Type.SLOW_LINK || delayMs == 0) {
-            checkUsage(type, "mbit_per_second", mbitPerSecond != 0, type == Type.SLOW_LINK);
+        checkUsage(type, "interval_seconds", intervalSeconds != 0, type == Type.FLAP_SITE);
+        checkKey(intervalSeconds == 0 || intervalSeconds >= 0.01, "interval_seconds", "must be at least 0.01");
+        otherSite = Objects.requireNonNullElse(otherSite, "");
+        direction = Objects.requireNonNullElse(direction, Direction.BOTH);
+        if (!type.affectsSiteLinks()) {
+            checkUsage(type, "other_site", !otherSite.isEmpty(), false);
+            checkUsage(type, "direction", direction != Direction.BOTH, false);
+        }
+        checkKey(
+                otherSite.isEmpty()
+                        || !(otherSite.equals(target) || otherSite.equals(EACH_SITE) || target.equals(EACH_SITE)),
+                "other_site",
+                "must be one site, and the target another one");
+        checkKey(
+                !target.equals(EACH_SITE) || type.isSiteFault(),
+                "target",
+                EACH_SITE + " needs a type that ends in _site");
+        boolean slowsLink = type == Type.SLOW_LINK || type == Type.SLOW_SITE;
+        if (!slowsLink || delayMs == 0) {
+            checkUsage(type, "mbit_per_second", mbitPerSecond != 0, slowsLink);
             checkUsage(type, "delay_ms", delayMs != 0, type == Type.SLOW_DISK);
         }
         if (type == Type.CONNECT_CONSUMERS || type == Type.STOP_CONSUMERS) {
@@ -89,7 +115,7 @@ public record Fault(
 
     /** Describes a fault of a type that has no parameters. */
     public static Fault create(Type type, String target, double afterSeconds, double seconds) {
-        return new Fault(type, target, afterSeconds, seconds, List.of(), 0, 0, 0, 0);
+        return new Fault(type, target, afterSeconds, seconds, List.of(), 0, 0, 0, 0, "", Direction.BOTH, 0);
     }
 
     /** Returns the node ids and selectors that this fault names. */
@@ -97,13 +123,26 @@ public record Fault(
         return switch (type) {
             case PAUSE_CONSUMERS, CONNECT_CONSUMERS, STOP_CONSUMERS, SURGE -> List.of();
             case CUT -> sides.stream().flatMap(List::stream).toList();
-            default -> List.of(target);
+            default -> type.isSiteFault() ? List.of() : List.of(target);
         };
     }
 
     /** Returns whether this fault acts on the consumer group {@code name}. */
     public boolean targetsGroup(String name, ConsumerGroup group) {
         return type.targetsConsumers() && (target.equals(name) || (target.equals(LATE_GROUPS) && group.connectsLate()));
+    }
+
+    /** Returns the sites that this fault names, which may be {@link #EACH_SITE}. */
+    List<String> listSiteNames() {
+        if (!type.isSiteFault()) {
+            return List.of();
+        }
+        return otherSite.isEmpty() ? List.of(target) : List.of(target, otherSite);
+    }
+
+    /** Returns a slow link's rate, which is infinite if it has no limit. */
+    public double getMbitPerSecond(double scale) {
+        return mbitPerSecond == 0 ? Double.POSITIVE_INFINITY : mbitPerSecond * scale;
     }
 
     public Duration toDelay() {
@@ -115,6 +154,21 @@ public record Fault(
                 present == expected,
                 key,
                 (expected ? "is required for" : "does not apply to") + " the type " + type.getName());
+    }
+
+    /** The directions of a site's links, as that site sees them. */
+    public enum Direction {
+        BOTH,
+        OUTBOUND,
+        INBOUND;
+
+        public boolean isOutbound() {
+            return this != INBOUND;
+        }
+
+        public boolean isInbound() {
+            return this != OUTBOUND;
+        }
     }
 
     /** What happens to the target. */
@@ -132,6 +186,11 @@ public record Fault(
         SLOW_LINK,
         SLOW_DISK,
         LIMIT_CPU,
+        KILL_SITE,
+        DRAIN_SITE,
+        CUT_SITE,
+        FLAP_SITE,
+        SLOW_SITE,
         SURGE,
         PAUSE_CONSUMERS,
         CONNECT_CONSUMERS,
@@ -143,11 +202,19 @@ public record Fault(
         }
 
         public boolean needsLocalCluster() {
-            return this != DRAIN && this != SURGE && !targetsConsumers();
+            return this != DRAIN && this != DRAIN_SITE && this != SURGE && !targetsConsumers();
         }
 
         public boolean targetsConsumers() {
             return this == PAUSE_CONSUMERS || this == CONNECT_CONSUMERS || this == STOP_CONSUMERS;
+        }
+
+        public boolean isSiteFault() {
+            return this == KILL_SITE || this == DRAIN_SITE || affectsSiteLinks();
+        }
+
+        public boolean affectsSiteLinks() {
+            return this == CUT_SITE || this == FLAP_SITE || this == SLOW_SITE;
         }
 
         /** Returns whether every node keeps running, so that the cluster must adapt while the fault lasts. */

@@ -15,8 +15,9 @@ import java.util.stream.Stream;
  * no teardown there is no conversation.
  *
  * @param crossNode whether the flow's rate counts only the sessions whose two calls have different owners
+ * @param otherSiteFraction the fraction of the sessions whose {@code otherSite} steps run in another site
  */
-public record Flow(List<Step> setup, List<Step> teardown, boolean crossNode) {
+public record Flow(List<Step> setup, List<Step> teardown, boolean crossNode, double otherSiteFraction) {
     private static final List<String> BUILT_IN_VARIABLES =
             List.of("agent_id", "other_agent_id", "queue", "other_queue", "number", "digit", "payload");
 
@@ -24,6 +25,15 @@ public record Flow(List<Step> setup, List<Step> teardown, boolean crossNode) {
         checkPresent(setup, "setup");
         checkKey(!setup.isEmpty(), "setup", "needs at least one step");
         teardown = Objects.requireNonNullElse(teardown, List.of());
+        checkKey(0 <= otherSiteFraction && otherSiteFraction <= 1, "other_site_fraction", "must be from 0 to 1");
+        checkKey(
+                setup.stream().noneMatch(Step::otherSite),
+                "setup",
+                "other_site applies only to the steps of a teardown");
+        checkKey(
+                otherSiteFraction == 0 || teardown.stream().anyMatch(Step::otherSite),
+                "other_site_fraction",
+                "needs a step of the teardown with other_site: true");
     }
 
     public boolean hasConversation() {

@@ -39,6 +39,7 @@ public record Limit(
 
     /** {@code docs/operators/workloads.md} defines each figure. */
     public enum Figure {
+        P50_MS,
         P99_MS,
         TRANSFER_P99_MS,
         STALL_MS,
@@ -53,6 +54,10 @@ public record Limit(
         COMMAND_RECOVERY_MS,
         CONSUMER_RECOVERY_MS,
         GATEWAY_GROWTH_MIB,
+        SITE_LOSS_STALL_MS,
+        SITE_DRAIN_STALL_MS,
+        SITE_RETURN_STALL_MS,
+        CROSS_SITE_BYTES_PER_EVENT,
 
         CAPACITY_FRACTION,
         CATCH_UP_MS,

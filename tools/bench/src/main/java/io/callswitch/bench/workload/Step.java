@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param save the variables to set, each from a path in the command's response
  * @param delayMs the mean delay after the previous step's scheduled time
  * @param extraEvents how many events the step causes besides its result event
+ * @param otherSite whether another site runs the step, in the flow's {@code otherSiteFraction} of the sessions
  */
 public record Step(
         @Nullable String command,
@@ -25,7 +26,8 @@ public record Step(
         Map<String, Object> with,
         Map<String, String> save,
         double delayMs,
-        int extraEvents) {
+        int extraEvents,
+        boolean otherSite) {
     public static final String VARIABLE_PREFIX = "$";
 
     private static final List<String> SIGNAL_TYPES =

@@ -6,6 +6,8 @@ import static io.callswitch.server.config.InvalidKeyException.checkRange;
 
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import io.callswitch.client.CommandTransport;
+import io.callswitch.launcher.SiteDistance;
+import io.callswitch.launcher.SiteNetwork;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -24,6 +26,9 @@ public record Workload(
         Distributions distributions,
         Payload payload,
         Retries retries,
+        double randomRequestIdFraction,
+        List<Site> sites,
+        List<SiteDistance> siteLinks,
         List<Phase> phases,
         Map<String, Flow> flows,
         Map<String, Activity> activities,
@@ -42,6 +47,11 @@ public record Workload(
         checkKey(fillSeconds > 0, "fill_seconds", "must be positive");
         checkKey(warmUpSeconds >= 0, "warm_up_seconds", "must not be negative");
         checkRange(serverCores, 0, 1024, "server_cores");
+        checkKey(
+                0 <= randomRequestIdFraction && randomRequestIdFraction <= 1,
+                "random_request_id_fraction",
+                "must be from 0 to 1");
+        Site.checkSites(sites, siteLinks, faults);
         checkPresent(phases, "phases");
         checkPresent(flows, "flows");
         checkPresent(consumers, "consumers");
@@ -129,6 +139,9 @@ public record Workload(
                 distributions,
                 payload,
                 retries,
+                randomRequestIdFraction,
+                sites,
+                siteLinks,
                 phases,
                 flows,
                 activities,
@@ -138,6 +151,19 @@ public record Workload(
                 serverCores,
                 limits,
                 nodeSettings);
+    }
+
+    /** Returns the sites, with the links' rates multiplied by {@code scale}. */
+    public SiteNetwork.Layout createSiteLayout(double scale) {
+        return new SiteNetwork.Layout(
+                listSiteNames(),
+                siteLinks.stream()
+                        .map(link -> new SiteDistance(link.sites(), link.roundTripMs(), link.mbitPerSecond() * scale))
+                        .toList());
+    }
+
+    public List<String> listSiteNames() {
+        return sites.stream().map(Site::name).toList();
     }
 
     /** Returns whether the workload itself never delays the group, so that its latency counts toward the headline. */

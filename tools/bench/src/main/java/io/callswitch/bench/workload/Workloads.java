@@ -33,6 +33,8 @@ public final class Workloads {
             "cluster-crash",
             "gray-failure",
             "overload",
+            "three-sites",
+            "site-loss",
             "every-command",
             "soak",
             "demo");

@@ -48,6 +48,7 @@ class ResultMergerTest {
                 5,
                 6,
                 7,
+                List.of(new FaultResult.SiteEffect("east", stallMs, otherCallsStallMs, stallMs)),
                 null,
                 null,
                 stallMs,

@@ -1,12 +1,14 @@
 package io.callswitch.bench.traffic;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.within;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
 import io.callswitch.bench.measurement.ActionTagCodec;
 import io.callswitch.bench.workload.Phase;
 import io.callswitch.bench.workload.Step;
+import io.callswitch.bench.workload.Workload;
 import io.callswitch.bench.workload.Workloads;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -32,6 +34,19 @@ class TrafficPlanTest {
                     .isCloseTo(2 * plan.workload().phases().getFirst().eventsPerSecond(), withinPercentage(0.1));
             assertThat(eventRate / sumRates(plan, List::size)).isBetween(1.0, 1.5);
         }
+    }
+
+    @Test
+    void partitionsTakeTheSitesInTurnAndShareTheirTraffic() {
+        Workload workload = Workloads.loadWorkload("three-sites");
+        var whole = new TrafficPlan(workload, 1, 9, 60);
+        var fifthOfSix = new TrafficPlan(workload, 1, 9, 60, new Partition(5, 6));
+
+        assertThat(whole.listOwnSites()).map(whole::getOwnShare).containsExactly(0.5, 0.3, 0.2);
+        assertThat(fifthOfSix.listOwnSites()).containsExactly("central");
+        assertThat(whole.listOwnSites()).map(fifthOfSix::getOwnShare).containsExactly(0.0, 0.15, 0.0);
+        assertThatThrownBy(() -> new TrafficPlan(workload, 1, 9, 60, new Partition(1, 4)))
+                .hasMessageContaining("traffic in 3 sites");
     }
 
     @Test

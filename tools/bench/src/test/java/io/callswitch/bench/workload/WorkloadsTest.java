@@ -74,6 +74,23 @@ class WorkloadsTest {
             {extends: steady, consumers: {unfiltered: {lag_seconds: 1}}} | needs an unfiltered consumer
             {extends: backlog, faults: [{type: stop_consumers, target: next_shift}]} | precedes its connect_consumers
             {extends: backlog, repeat_faults: true} | cannot be repeated
+            {extends: steady, sites: [{name: a, traffic_share: 1}]} | sites: needs at least two sites
+            {extends: steady, sites: [{name: a, traffic_share: 1}, {name: a}]} | each with its own name
+            {extends: steady, sites: [{name: a, traffic_share: 50}, {name: b}]} | traffic_share: must be from 0 to 1
+            {extends: steady, sites: [{name: a, traffic_share: 0.5}, {name: b}]} | must add up to 1, but add up to 0.5
+            {extends: steady, sites: [{name: each_site}, {name: c}]} | name: must be
+            {extends: three-sites, site_links: [{sites: [east, north]}]} | site_links: A link joins [east, north]
+            {extends: three-sites, site_links: [{sites: [east]}]} | sites: must be two different sites
+            {extends: three-sites, site_links: [{sites: [east, west]}, {sites: [west, east]}]} | Two links join
+            {extends: three-sites, site_links: [{sites: [east, west], round_trip_ms: -1}]} | round_trip_ms: must be
+            {extends: three-sites, faults: [{type: kill_site, target: north}]} | names the site north
+            {extends: steady, faults: [{type: kill_site, target: each_site}]} | but the sites are []
+            {extends: three-sites, faults: [{type: kill, target: each_site}]} | needs a type that ends in _site
+            {extends: three-sites, faults: [{type: flap_site, target: east}]} | interval_seconds: is required
+            {extends: three-sites, faults: [{type: slow_site, target: east}]} | mbit_per_second: is required
+            {extends: three-sites, faults: [{type: cut_site, target: east, other_site: east}]} | other_site: must be
+            {extends: three-sites, faults: [{type: kill_site, target: east, direction: inbound}]} | direction: does not apply
+            {extends: three-sites, flows: {busy: {other_site_fraction: 1}}} | needs a step of the teardown
             {extends: custom.yaml} | extends itself
             {agents: 5} | phases: is required
             """)

@@ -7,6 +7,7 @@ import io.callswitch.bench.BenchOptions;
 import io.callswitch.bench.SoakMonitor;
 import io.callswitch.bench.report.BenchResult;
 import io.callswitch.bench.traffic.Partition;
+import io.callswitch.bench.workload.Site;
 import io.callswitch.bench.workload.Workloads;
 import io.callswitch.cli.support.CommandException;
 import io.callswitch.launcher.ClusterDirectory;
@@ -20,7 +21,9 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -41,6 +44,7 @@ import picocli.CommandLine.Spec;
         subcommands = PathsCommand.class,
         footer = "A source checkout also has 'bench compare' and 'bench feed'.")
 public final class BenchCommand implements Callable<Integer> {
+    private static final int DEFAULT_NODE_COUNT = 3;
     private static final long FULL_SCALE_MEMORY_BYTES = 30L << 30;
     private static final List<String> NEW_CLUSTER_OPTIONS = List.of(
             "--nodes",
@@ -120,11 +124,17 @@ public final class BenchCommand implements Callable<Integer> {
             description = "When the traffic starts, such as 2027-01-08T09:00:00Z. Give all partitions the same time.")
     private @Nullable Instant startTime;
 
-    @Option(names = "--nodes", paramLabel = "N", description = "A new cluster's number of switch nodes.")
-    private int switchCount = 3;
+    @Option(
+            names = "--nodes",
+            paramLabel = "N",
+            description = "A new cluster's number of switch nodes. Default: 3, in each of the workload's sites.")
+    private @Nullable Integer switchCount;
 
-    @Option(names = "--gateways", paramLabel = "N", description = "A new cluster's number of gateways.")
-    private int gatewayCount = 3;
+    @Option(
+            names = "--gateways",
+            paramLabel = "N",
+            description = "A new cluster's number of gateways. Default: 3, or one in each site if that is more.")
+    private @Nullable Integer gatewayCount;
 
     @Option(names = "--shards", paramLabel = "N", description = "A new cluster's number of shards.")
     private int shardCount = ClusterPlan.DEFAULT_SHARD_COUNT;
@@ -149,7 +159,7 @@ public final class BenchCommand implements Callable<Integer> {
         }
         var options = new BenchOptions(
                 workload,
-                selectTarget(),
+                selectTarget(workload),
                 scale,
                 durationSeconds,
                 seed,
@@ -182,13 +192,22 @@ public final class BenchCommand implements Callable<Integer> {
         }
     }
 
-    private BenchOptions.Target selectTarget() {
+    private BenchOptions.Target selectTarget(String workloadName) {
         if (clusterPath == null) {
             Map<String, String> settings =
                     new LinkedHashMap<>(samplesFile == null ? Map.of() : SoakMonitor.SHORT_RETENTION_SETTINGS);
             // The first minute is measured, so the nodes start as they do in production.
             settings.put("warm_up_new_cluster", "true");
-            ClusterPlan plan = ClusterPlan.createLocal(switchCount, gatewayCount, newCluster.getBasePort())
+            List<Site> sites = Workloads.loadWorkload(workloadName).sites();
+            ClusterPlan plan = ClusterPlan.createLocal(
+                            Objects.requireNonNullElse(switchCount, DEFAULT_NODE_COUNT * Math.max(1, sites.size())),
+                            Objects.requireNonNullElse(gatewayCount, Math.max(DEFAULT_NODE_COUNT, sites.size())),
+                            newCluster.getBasePort(),
+                            sites.stream().map(Site::name).toList())
+                    .withVotingOnlySites(sites.stream()
+                            .filter(Site::votingOnly)
+                            .map(Site::name)
+                            .collect(Collectors.toSet()))
                     .withShardCount(shardCount)
                     .withSettings(settings)
                     .withLoopbackHeapScale(computeHeapScale());

@@ -10,9 +10,14 @@ public interface Broker extends AutoCloseable {
     /** Sends without waiting for the confirmation, and retries until it arrives. Blocks while the client's buffer is full. */
     void publishEvent(int id, int key, byte[] event);
 
-    /** Returns the number of threads that publish. Thread {@code key % count} has all events of a key. */
+    /** Returns the number of threads that publish. */
     default int getProducerCount() {
         return 1;
+    }
+
+    /** Returns the index of the thread that publishes all events of {@code key}. */
+    default int selectProducer(int key) {
+        return 0;
     }
 
     /** Returns the index of the server that leads the first partition or stream. */

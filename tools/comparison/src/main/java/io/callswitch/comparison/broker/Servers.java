@@ -34,7 +34,7 @@ public final class Servers implements AutoCloseable {
     public Servers(Path directory, int basePort) {
         this.directory = directory;
         this.basePort = basePort;
-        for (int port = basePort + 1; port <= basePort + 2 * COUNT; port++) {
+        for (int port = basePort + 1; port <= basePort + (2 + COUNT) * COUNT; port++) {
             try {
                 new ServerSocket(port, 1, InetAddress.ofLiteral(HOST)).close();
             } catch (IOException exception) {
@@ -54,6 +54,11 @@ public final class Servers implements AutoCloseable {
 
     public String getClusterAddress(int index) {
         return HOST + ":" + (basePort + 1 + COUNT + index);
+    }
+
+    /** Returns the address on which server {@code index} listens for the servers and clients of one site. */
+    public String getSiteAddress(int index, int siteIndex) {
+        return HOST + ":" + (basePort + 1 + (2 + siteIndex) * COUNT + index);
     }
 
     public Path getDirectory() {

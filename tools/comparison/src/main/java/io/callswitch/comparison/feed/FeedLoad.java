@@ -2,6 +2,7 @@ package io.callswitch.comparison.feed;
 
 import io.callswitch.bench.cluster.TargetCluster;
 import io.callswitch.bench.measurement.Latency;
+import io.callswitch.bench.workload.Site;
 import io.callswitch.client.CallswitchClient;
 import io.callswitch.client.consumer.EventConsumer;
 import io.callswitch.client.model.Filter;
@@ -35,11 +36,11 @@ final class FeedLoad implements AutoCloseable {
     FeedLoad(TargetCluster cluster, NodeConfig.Cluster config, LoadOptions options, PrintWriter out) {
         this.cluster = cluster;
         this.out = out;
-        for (URI url : cluster.getGatewayUrls(null)) {
+        for (URI url : cluster.getGatewayUrls(Site.UNNAMED, null)) {
             var checker = new OrderChecker(options.isSampled());
             CallswitchClient client = CallswitchClient.builder()
                     .token(cluster.getClusterFile().token())
-                    .nodeUrls(cluster.getGatewayUrls(null))
+                    .nodeUrls(cluster.getGatewayUrls(Site.UNNAMED, null))
                     .build();
             EventConsumer consumer = client.consumeEvents(
                             options.isSampled() ? Filter.ALL.withQueues(options.getSampleQueue()) : Filter.ALL)

@@ -1,8 +1,10 @@
 package io.callswitch.comparison.kafka;
 
 import io.callswitch.comparison.broker.Broker;
+import io.callswitch.comparison.broker.PeerSites;
 import io.callswitch.comparison.broker.Servers;
 import io.callswitch.comparison.broker.Tuning;
+import io.callswitch.launcher.LaunchException;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -15,7 +17,6 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.consumer.CloseOptions;
@@ -37,25 +38,33 @@ public final class KafkaBroker implements Broker {
 
     private final Tuning tuning;
     private final Servers servers;
+    private final PeerSites sites;
+    private final List<List<String>> addressesBySite;
     private final List<TopicPartition> partitions;
     private final List<KafkaProducer<Integer, byte[]>> producers;
     private final ExecutorService consumerThreads = Executors.newCachedThreadPool();
 
     /** Starts the servers and creates the topic. */
-    public KafkaBroker(Tuning tuning, Servers servers) {
+    public KafkaBroker(Tuning tuning, Servers servers, PeerSites sites) {
         this.tuning = tuning;
         this.servers = servers;
+        this.sites = sites;
+        addressesBySite = IntStream.range(0, sites.getNames().size())
+                .mapToObj(site -> IntStream.range(0, Servers.COUNT)
+                        .mapToObj(index -> sites.connectToServer(site, index, servers.getSiteAddress(index, site)))
+                        .toList())
+                .toList();
         partitions = IntStream.range(0, tuning.getPositiveInteger("partitions"))
                 .mapToObj(index -> new TopicPartition(TOPIC, index))
                 .toList();
-        KafkaServers.startServers(tuning, servers);
+        KafkaServers.startServers(tuning, servers, addressesBySite);
         servers.waitUntil(
                 "register all brokers",
                 () -> sendAdminRequest(admin -> admin.describeCluster().nodes()).size() == Servers.COUNT);
         createTopic();
-        producers = Stream.generate(() -> new KafkaProducer<>(
-                        createClientConfig("producer"), new IntegerSerializer(), new ByteArraySerializer()))
-                .limit(tuning.getPositiveInteger("producers"))
+        producers = IntStream.range(0, sites.getCount() * tuning.getPositiveInteger("producers"))
+                .mapToObj(index -> new KafkaProducer<>(
+                        createClientConfig("producer", index), new IntegerSerializer(), new ByteArraySerializer()))
                 .toList();
     }
 
@@ -63,7 +72,7 @@ public final class KafkaBroker implements Broker {
     public void startConsumer(int index, Consumer<byte[]> handler) {
         // A pause between polls trades latency for larger, cheaper fetches.
         long pauseNanos = TimeUnit.MILLISECONDS.toNanos(tuning.getInteger("poll_pause_ms"));
-        Map<String, Object> config = createClientConfig("consumer");
+        Map<String, Object> config = createClientConfig("consumer", index);
         config.put("group.id", "application-" + index);
         config.put("auto.offset.reset", "earliest");
         var consumer = new KafkaConsumer<>(config, new ByteBufferDeserializer(), new ByteArrayDeserializer());
@@ -85,12 +94,17 @@ public final class KafkaBroker implements Broker {
     @Override
     public void publishEvent(int id, int key, byte[] event) {
         // An event whose send fails is counted as undelivered.
-        var _ = producers.get(key % producers.size()).send(new ProducerRecord<>(TOPIC, key, event));
+        var _ = producers.get(selectProducer(key)).send(new ProducerRecord<>(TOPIC, key, event));
     }
 
     @Override
     public int getProducerCount() {
         return producers.size();
+    }
+
+    @Override
+    public int selectProducer(int key) {
+        return key % (producers.size() / sites.getCount()) * sites.getCount() + sites.selectPublishingSite(key);
     }
 
     @Override
@@ -121,7 +135,7 @@ public final class KafkaBroker implements Broker {
                 .leaderId();
         Map<Integer, List<Integer>> replicasByPartition = new HashMap<>();
         for (int partition = 0; partition < partitions.size(); partition++) {
-            int leaderIndex = controllerIndex + 1 + partition;
+            int leaderIndex = sites.isEmpty() ? controllerIndex + 1 + partition : findLeaderSite();
             replicasByPartition.put(
                     partition,
                     IntStream.range(0, Servers.COUNT)
@@ -135,6 +149,15 @@ public final class KafkaBroker implements Broker {
                         admin -> admin.createTopics(List.of(topic)).topicId(TOPIC)));
     }
 
+    private int findLeaderSite() {
+        String site = tuning.getString("leader_site");
+        if (!sites.getNames().contains(site)) {
+            throw new LaunchException(
+                    tuning.name() + ": leader_site must be one of " + sites.getNames() + ", but is " + site + ".");
+        }
+        return sites.getNames().indexOf(site);
+    }
+
     private <T> T sendAdminRequest(Function<Admin, KafkaFuture<T>> request) throws Exception {
         Admin admin = Admin.create(
                 Map.<String, Object>of("bootstrap.servers", Servers.joinValues(servers::getClientAddress)));
@@ -145,10 +168,17 @@ public final class KafkaBroker implements Broker {
         }
     }
 
-    private Map<String, Object> createClientConfig(String section) {
+    /** The clients of each kind take the sites in turn. */
+    private Map<String, Object> createClientConfig(String section, int clientIndex) {
         Map<String, Object> config = new HashMap<>(tuning.getSection("client"));
         config.putAll(tuning.getSection(section));
-        config.put("bootstrap.servers", Servers.joinValues(servers::getClientAddress));
+        if (sites.isEmpty()) {
+            config.put("bootstrap.servers", Servers.joinValues(servers::getClientAddress));
+        } else {
+            int siteIndex = clientIndex % sites.getCount();
+            config.put("bootstrap.servers", String.join(",", addressesBySite.get(siteIndex)));
+            config.put("client.rack", KafkaServers.formatSiteName(siteIndex));
+        }
         return config;
     }
 }

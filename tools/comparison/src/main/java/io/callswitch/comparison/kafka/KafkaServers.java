@@ -17,14 +17,29 @@ public final class KafkaServers {
     private KafkaServers() {}
 
     public static void startServers(Tuning tuning, Servers servers) {
+        startServers(tuning, servers, List.of());
+    }
+
+    /**
+     * A broker advertises one address for each of its listeners, so it has a listener for each site. It dials the other
+     * brokers on the listener of its own site.
+     *
+     * @param addressesBySite the addresses at which each site reaches the servers
+     */
+    static void startServers(Tuning tuning, Servers servers, List<List<String>> addressesBySite) {
         List<String> configFiles = IntStream.range(0, Servers.COUNT)
-                .mapToObj(index -> servers.writeConfigFile(index, formatConfig(tuning, servers, index))
+                .mapToObj(index -> servers.writeConfigFile(index, formatConfig(tuning, servers, addressesBySite, index))
                         .toString())
                 .toList();
         formatStorage(servers, configFiles);
         for (String configFile : configFiles) {
             servers.startServer(createCommand(tuning.getString("jvm_options"), "kafka.Kafka", configFile));
         }
+    }
+
+    /** Returns the name of a site's listener and rack. */
+    static String formatSiteName(int siteIndex) {
+        return "SITE" + siteIndex;
     }
 
     private static void formatStorage(Servers servers, List<String> configFiles) {
@@ -46,7 +61,7 @@ public final class KafkaServers {
         }
     }
 
-    private static String formatConfig(Tuning tuning, Servers servers, int index) {
+    private static String formatConfig(Tuning tuning, Servers servers, List<List<String>> addressesBySite, int index) {
         Map<String, String> config = tuning.getSection("server");
         config.put("process.roles", "broker,controller");
         config.put("node.id", Integer.toString(index));
@@ -57,6 +72,23 @@ public final class KafkaServers {
         config.put(
                 "listeners",
                 "PLAINTEXT://" + servers.getClientAddress(index) + ",CONTROLLER://" + servers.getClusterAddress(index));
+        if (!addressesBySite.isEmpty()) {
+            config.merge(
+                    "listeners",
+                    Servers.joinValues(site -> formatSiteName(site) + "://" + servers.getSiteAddress(index, site)),
+                    (first, second) -> first + "," + second);
+            config.put(
+                    "advertised.listeners",
+                    "PLAINTEXT://" + servers.getClientAddress(index) + ","
+                            + Servers.joinValues(site -> formatSiteName(site) + "://"
+                                    + addressesBySite.get(site).get(index)));
+            config.put(
+                    "listener.security.protocol.map",
+                    "PLAINTEXT:PLAINTEXT,CONTROLLER:PLAINTEXT,"
+                            + Servers.joinValues(site -> formatSiteName(site) + ":PLAINTEXT"));
+            config.put("inter.broker.listener.name", formatSiteName(index));
+            config.put("broker.rack", formatSiteName(index));
+        }
         config.put("log.dirs", servers.getDataDirectory(index).toString());
         config.put("auto.create.topics.enable", "false");
         return config.entrySet().stream()

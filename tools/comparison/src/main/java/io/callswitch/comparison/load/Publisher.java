@@ -27,7 +27,7 @@ public final class Publisher {
         PrimitiveIterator.OfInt keys = events.iterateKeys();
         for (int id = 0; times.hasNext() && !Thread.currentThread().isInterrupted(); id++) {
             var header = new EventHeader(id, keys.nextInt(), times.nextLong());
-            if (header.key() % broker.getProducerCount() == producerIndex) {
+            if (broker.selectProducer(header.key()) == producerIndex) {
                 publishEvent(header);
             }
         }
