@@ -1,7 +1,9 @@
 package io.callswitch.bench;
 
 import io.callswitch.bench.traffic.Partition;
+import io.callswitch.bench.traffic.TrafficPlan;
 import io.callswitch.bench.workload.ConsumerGroup;
+import io.callswitch.bench.workload.Workloads;
 import io.callswitch.launcher.ClusterPlan;
 import io.callswitch.launcher.LaunchException;
 import java.nio.file.Path;
@@ -33,6 +35,7 @@ public record BenchOptions(
         Partition partition,
         @Nullable Instant startTime,
         int subscriptionPartitionCount) {
+    private static final double EVENTS_PER_SECOND_PER_THREAD = 25_000;
     private static final Duration MAX_START_DISTANCE = Duration.ofMinutes(60);
 
     public BenchOptions {
@@ -88,6 +91,15 @@ public record BenchOptions(
 
     /** A cluster that is already running. */
     public record RunningCluster(Path clusterFile) implements Target {}
+
+    /** Returns the default thread count, or more if one process's event rate needs them, up to half of the cores. */
+    public static int selectThreadCount(String workload, double scale, Partition partition) {
+        double eventRate = new TrafficPlan(Workloads.loadWorkload(workload), scale, 1, 1, partition).getPeakEventRate();
+        long neededCount = (long) Math.ceil(eventRate / EVENTS_PER_SECOND_PER_THREAD);
+        return (int) Math.max(
+                getDefaultThreadCount(),
+                Math.min(neededCount, Runtime.getRuntime().availableProcessors() / 2));
+    }
 
     /** Returns a thread count with which the generator uses at most half of this machine's cores. */
     public static int getDefaultThreadCount() {

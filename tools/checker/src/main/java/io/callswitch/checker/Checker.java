@@ -252,17 +252,31 @@ public final class Checker {
         return deliveryBatchSize;
     }
 
-    /** Submits an event to the rules if it is the next one. */
-    void offerEvent(long offset, int contentHash, byte[] bytes, int start, int end) {
-        if (submittedOffset == offset - 1) {
-            submitEvent(offset, new Input.FeedEvent(Arrays.copyOfRange(bytes, start, end), contentHash));
+    /** Submits those events of {@code batch} to the rules that continue the history. It copies them outside the lock. */
+    void offerEvents(EventBatch batch) {
+        long lastOffset = submittedOffset;
+        if (batch.size() == 0 || batch.getDelivery(batch.size() - 1).offset <= lastOffset) {
+            return;
+        }
+        List<Input> events = new ArrayList<>(batch.size());
+        for (int index = 0; index < batch.size(); index++) {
+            EventBatch.Delivery delivery = batch.getDelivery(index);
+            if (delivery.offset == lastOffset + events.size() + 1) {
+                events.add(new Input.FeedEvent(
+                        Arrays.copyOfRange(delivery.bytes, delivery.start, delivery.end), delivery.contentHash));
+            }
+        }
+        if (!events.isEmpty()) {
+            submitEvents(lastOffset, events);
         }
     }
 
-    private synchronized void submitEvent(long offset, Input.FeedEvent event) {
-        if (submittedOffset == offset - 1) {
-            submittedOffset = offset;
-            pipeline.submitInput(event);
+    private synchronized void submitEvents(long afterOffset, List<Input> events) {
+        // Another consumer may have submitted some of them meanwhile.
+        long submittedCount = submittedOffset - afterOffset;
+        if (submittedCount < events.size()) {
+            submittedOffset = afterOffset + events.size();
+            pipeline.submitInputs(events.subList((int) submittedCount, events.size()));
         }
     }
 

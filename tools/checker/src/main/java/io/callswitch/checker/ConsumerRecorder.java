@@ -80,6 +80,11 @@ public final class ConsumerRecorder {
         advancePosition(afterOffset);
     }
 
+    /** Does the same for a client that resumes after the events that it has received, some of which may still wait for its handler. */
+    public synchronized void recordResumption(long newConsumerEpoch, long afterOffset) {
+        recordConnection(newConsumerEpoch, Math.min(afterOffset, position));
+    }
+
     /** Records an event's JSON exactly as received, without its framing.  */
     public void recordEvent(byte[] json) {
         recordEvent(json, 0, json.length);
@@ -87,15 +92,23 @@ public final class ConsumerRecorder {
 
     /** Does the same for the JSON from {@code start} to {@code end}. */
     public void recordEvent(byte[] bytes, int start, int end) {
-        long offset = PublicJson.parseOffset(bytes, start, end);
-        int contentHash = PublicJson.hashContent(bytes, start, end);
+        recordEvents(EventBatch.createSingleton(bytes, start, end));
+    }
+
+    /** Does the same for several events, which share the locks. */
+    public void recordEvents(EventBatch batch) {
         if (unfiltered) {
-            checker.offerEvent(offset, contentHash, bytes, start, end);
+            checker.offerEvents(batch);
         }
-        if (orderedDeliveries != null) {
-            recordOrdinal(offset, orderedDeliveries.takeOrdinal());
+        synchronized (this) {
+            for (int index = 0; index < batch.size(); index++) {
+                EventBatch.Delivery delivery = batch.getDelivery(index);
+                if (orderedDeliveries != null) {
+                    recordOrdinal(delivery.offset, orderedDeliveries.takeOrdinal());
+                }
+                addDelivery(delivery.offset, delivery.contentHash);
+            }
         }
-        recordDelivery(offset, contentHash);
     }
 
     /** Returns the recorder of a partition whose handler runs in parallel. Call it before any event, and record all events there. */
@@ -183,6 +196,10 @@ public final class ConsumerRecorder {
     }
 
     synchronized void recordDelivery(long offset, int contentHash) {
+        addDelivery(offset, contentHash);
+    }
+
+    private void addDelivery(long offset, int contentHash) {
         deliveryCount++;
         if (history.isEnabled()) {
             unwrittenOffsets.add(offset);
@@ -210,8 +227,8 @@ public final class ConsumerRecorder {
     }
 
     synchronized void verifyDeliveries() {
-        for (int index = 0; index < unverifiedLength; index += 2) {
-            stream.addDelivery(unverifiedDeliveries[index], (int) unverifiedDeliveries[index + 1], connectionNumber);
+        if (unverifiedLength > 0) {
+            stream.addDeliveries(unverifiedDeliveries, unverifiedLength, connectionNumber);
         }
         unverifiedLength = 0;
     }

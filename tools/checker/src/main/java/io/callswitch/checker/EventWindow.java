@@ -16,7 +16,10 @@ final class EventWindow {
     private final @Nullable EventSummary[] summaries;
     private volatile long feedStartOffset;
     private volatile long startOffset;
+    /** Every consumer thread reads it, so it is written only once for many events. */
     private volatile long headOffset;
+
+    private long addedOffset;
 
     EventWindow(CheckerSettings settings) {
         hashWindow = settings.hashWindow();
@@ -32,6 +35,7 @@ final class EventWindow {
     void setStartOffset(long offset) {
         startOffset = offset;
         headOffset = offset;
+        addedOffset = offset;
     }
 
     /** Returns whether the recorded events start at the feed's first, so that no call or leg is older. */
@@ -61,9 +65,9 @@ final class EventWindow {
         return Math.max(startOffset, headOffset - summaries.length);
     }
 
-    /** Adds the event after the head. A malformed event has no summary. */
+    /** Adds the next event, which readers see after {@link #publishHead}. Call that every {@link #CHUNK_SIZE} events at least. A malformed event has no summary. */
     void addEvent(int contentHash, @Nullable EventSummary summary) {
-        long offset = headOffset + 1;
+        long offset = ++addedOffset;
         int[] chunk = hashChunks[getChunkIndex(offset)];
         if (chunk == null) {
             chunk = new int[CHUNK_SIZE];
@@ -71,7 +75,10 @@ final class EventWindow {
         }
         chunk[(int) (offset % CHUNK_SIZE)] = contentHash;
         summaries[(int) (offset % summaries.length)] = summary;
-        headOffset = offset;
+    }
+
+    void publishHead() {
+        headOffset = addedOffset;
     }
 
     /** The result is valid if {@code offset} is above {@link #getHashFloor} afterwards. */

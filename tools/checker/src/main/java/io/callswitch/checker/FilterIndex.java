@@ -43,7 +43,7 @@ final class FilterIndex {
                         createKeys(Field.TYPE, filter.types()))
                 .filter(keys -> !keys.isEmpty())
                 .toList();
-        var registration = new Registration(fields.stream().skip(1).toList(), partition, stream);
+        var registration = new Registration(List.copyOf(fields.stream().skip(1).toList()), partition, stream);
         if (fields.isEmpty()) {
             unfilteredPartitions.removeIf(other -> other.stream.isFinished());
             unfilteredPartitions.add(registration);
@@ -53,7 +53,7 @@ final class FilterIndex {
         }
         for (FilterKey key : fields.getFirst()) {
             List<Registration> registrations =
-                    registrationsByKey.computeIfAbsent(hashKey(key), _ -> new ArrayList<>(1));
+                    registrationsByKey.computeIfAbsent(hashKey(key.field(), key.value()), _ -> new ArrayList<>(1));
             registrations.removeIf(other -> other.stream.isFinished());
             registrations.add(registration);
         }
@@ -76,12 +76,24 @@ final class FilterIndex {
             }
         }
         for (Subject subject : event.subjects()) {
-            List<FilterKey> keys = listKeys(event, subject);
-            for (FilterKey key : keys) {
-                for (Registration registration : registrationsByKey.getOrDefault(hashKey(key), List.of())) {
-                    registration.offerEvent(event, keys);
+            dispatchKey(hashKey(Field.TYPE, event.type()), event, subject);
+            dispatchKey(hashKey(Field.QUEUE, subject.queue()), event, subject);
+            for (int index = 0; index < subject.agentIds().size(); index++) {
+                dispatchKey(hashKey(Field.AGENT_ID, subject.agentIds().get(index)), event, subject);
+            }
+            if (!watchedLineageKeys.isEmpty()) {
+                for (FilterKey key : subject.lineage().findKeys(watchedLineageKeys)) {
+                    dispatchKey(hashKey(key.field(), key.value()), event, subject);
                 }
             }
+        }
+    }
+
+    private void dispatchKey(long keyHash, EventSummary event, Subject subject) {
+        List<Registration> registrations = registrationsByKey.get(keyHash);
+        for (int index = 0; registrations != null && index < registrations.size(); index++) {
+            Registration registration = registrations.get(index);
+            registration.offerEvent(event, registration.otherFields.isEmpty() ? List.of() : listKeys(event, subject));
         }
     }
 
@@ -105,8 +117,8 @@ final class FilterIndex {
         return keys;
     }
 
-    private static long hashKey(FilterKey key) {
-        return IdMap.hashId(key.value()) + key.field().name().hashCode();
+    private static long hashKey(Field field, String value) {
+        return IdMap.hashId(value) + field.name().hashCode();
     }
 
     private static Set<FilterKey> createKeys(Field field, List<String> values) {

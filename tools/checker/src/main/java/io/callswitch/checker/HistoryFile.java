@@ -94,8 +94,7 @@ public final class HistoryFile {
     }
 
     private void replayEvent(byte[] json) {
-        long offset = PublicJson.parseOffset(json);
-        checker.offerEvent(offset, PublicJson.hashContent(json, 0, json.length), json, 0, json.length);
+        checker.offerEvents(EventBatch.createSingleton(json, 0, json.length));
     }
 
     private static void requireEqualSizes(List<Long> offsets, String name, List<? extends Number> values) {

@@ -10,13 +10,27 @@ abstract sealed class Input {
     /** For an event, the number of its command or 0. For a client's input, the number of commands so far. */
     long commandNumber;
 
+    /** A bit for the partition of each of {@code legUpdates}, so that the other partitions need not read them. */
+    private int legPartitionBits;
+
+    final void setLegUpdates(List<LegUpdate> updates) {
+        legUpdates = updates.size() == 1 ? List.of(updates.getFirst()) : List.copyOf(updates);
+        for (int index = 0; index < updates.size(); index++) {
+            legPartitionBits |= 1 << updates.get(index).partition();
+        }
+    }
+
+    final boolean hasLegUpdate(int partition) {
+        return (legPartitionBits & (1 << partition)) != 0;
+    }
+
     /** A command's attempt, a signal, a confirmation or a phone record. */
     static final class Client extends Input {
         final Observation observation;
 
         Client(Observation observation, List<LegUpdate> legUpdates) {
             this.observation = observation;
-            this.legUpdates = legUpdates;
+            setLegUpdates(legUpdates);
         }
     }
 

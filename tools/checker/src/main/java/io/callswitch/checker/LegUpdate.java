@@ -8,7 +8,7 @@ import java.util.function.ObjLongConsumer;
  * @param action takes the partition's ledger and the input's {@link Input#commandNumber}
  */
 record LegUpdate(int partition, ObjLongConsumer<LegLedger> action) {
-    static final int PARTITION_COUNT = 2;
+    static final int PARTITION_COUNT = 4;
 
     LegUpdate(String legId, ObjLongConsumer<LegLedger> action) {
         this(Math.floorMod(legId.hashCode(), PARTITION_COUNT), action);

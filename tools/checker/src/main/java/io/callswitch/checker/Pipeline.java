@@ -21,7 +21,7 @@ final class Pipeline {
     private static final int MAX_BATCHES_IN_FLIGHT = 512;
 
     /** What one stage makes of this many inputs is still in the processor's cache for the next. */
-    private static final int SLICE_SIZE = 32;
+    private static final int SLICE_SIZE = 64;
 
     private final Stages stages;
     private final Executor executor;
@@ -36,26 +36,30 @@ final class Pipeline {
     private final List<OrderedStage> orderedStages = new ArrayList<>();
 
     private final ArrayDeque<CompletableFuture<Void>> batchesInFlight = new ArrayDeque<>();
-    private final Queue<Input> waitingInputs = new ConcurrentLinkedQueue<>();
+    private final Queue<List<Input>> waitingInputs = new ConcurrentLinkedQueue<>();
     private final AtomicLong inputCount = new AtomicLong();
 
     Pipeline(Stages stages, Executor executor, int batchSize) {
         this.stages = stages;
         this.executor = executor;
         this.batchSize = batchSize;
-        callStage = new OrderedStage(stages::checkCalls);
-        commandStage = new OrderedStage(stages::checkCommands);
+        callStage = new OrderedStage(slice -> slice.forEach(stages::checkCalls));
+        commandStage = new OrderedStage(slice -> slice.forEach(stages::checkCommands));
         legStages = IntStream.range(0, LegUpdate.PARTITION_COUNT)
-                .mapToObj(partition -> new OrderedStage(input -> stages.checkLegs(partition, input)))
+                .mapToObj(partition -> new OrderedStage(slice -> stages.checkLegs(partition, slice)))
                 .toList();
         filterStage = new OrderedStage(stages::matchFilters);
         historyStage = new OrderedStage(stages::writeHistory);
     }
 
-    /** Blocks while too many batches are in flight. */
     void submitInput(Input input) {
-        waitingInputs.add(input);
-        if (inputCount.incrementAndGet() % batchSize == 0) {
+        submitInputs(List.of(input));
+    }
+
+    /** Blocks while too many batches are in flight. */
+    void submitInputs(List<Input> inputs) {
+        waitingInputs.add(inputs);
+        if (inputCount.addAndGet(inputs.size()) % batchSize < inputs.size()) {
             startBatch(MAX_BATCHES_IN_FLIGHT);
         }
     }
@@ -67,9 +71,11 @@ final class Pipeline {
     }
 
     private synchronized void startBatch(int maxRemainingCount) {
-        List<Input> batch = new ArrayList<>(batchSize);
-        for (Input input = waitingInputs.poll(); input != null; input = waitingInputs.poll()) {
-            batch.add(input);
+        List<Input> batch = new ArrayList<>(2 * batchSize);
+        for (List<Input> inputs = waitingInputs.poll(); inputs != null; inputs = waitingInputs.poll()) {
+            for (int index = 0; index < inputs.size(); index++) {
+                batch.add(inputs.get(index));
+            }
         }
         if (!batch.isEmpty()) {
             while (!batchesInFlight.isEmpty() && batchesInFlight.element().isDone()) {
@@ -84,13 +90,10 @@ final class Pipeline {
 
     private CompletableFuture<Void> runOnOneThread(List<Input> batch) {
         var checked = CompletableFuture.runAsync(
-                () -> {
-                    for (int start = 0; start < batch.size(); start += SLICE_SIZE) {
-                        List<Input> slice = batch.subList(start, Math.min(batch.size(), start + SLICE_SIZE));
-                        slice.forEach(stages::parseInput);
-                        orderedStages.forEach(stage -> slice.forEach(stage.step));
-                    }
-                },
+                () -> runInSlices(batch, slice -> {
+                    slice.forEach(stages::parseInput);
+                    orderedStages.forEach(stage -> stage.step.accept(slice));
+                }),
                 executor);
         orderedStages.forEach(stage -> stage.lastBatch = checked);
         return checked;
@@ -109,17 +112,23 @@ final class Pipeline {
                 historyStage.addBatch(batch, parsed));
     }
 
+    private static void runInSlices(List<Input> batch, Consumer<List<Input>> step) {
+        for (int start = 0; start < batch.size(); start += SLICE_SIZE) {
+            step.accept(batch.subList(start, Math.min(batch.size(), start + SLICE_SIZE)));
+        }
+    }
+
     private final class OrderedStage {
-        private final Consumer<Input> step;
+        private final Consumer<List<Input>> step;
         private CompletableFuture<Void> lastBatch = CompletableFuture.allOf();
 
-        OrderedStage(Consumer<Input> step) {
+        OrderedStage(Consumer<List<Input>> step) {
             this.step = step;
             orderedStages.add(this);
         }
 
         CompletableFuture<Void> addBatch(List<Input> batch, CompletableFuture<Void> previousStage) {
-            lastBatch = lastBatch.runAfterBothAsync(previousStage, () -> batch.forEach(step), executor);
+            lastBatch = lastBatch.runAfterBothAsync(previousStage, () -> runInSlices(batch, step), executor);
             return lastBatch;
         }
     }

@@ -68,7 +68,7 @@ final class Stages {
                     event,
                     parsed -> event.summary =
                             event.delegated ? calls.applyDelegatedEvent(parsed) : calls.applyEvent(parsed));
-            event.legUpdates = List.copyOf(legUpdates);
+            event.setLegUpdates(legUpdates);
             legUpdates.clear();
         }
     }
@@ -92,7 +92,15 @@ final class Stages {
         }
     }
 
-    void checkLegs(int partition, Input input) {
+    void checkLegs(int partition, List<Input> slice) {
+        for (Input input : slice) {
+            if (input.hasLegUpdate(partition)) {
+                applyLegUpdates(partition, input);
+            }
+        }
+    }
+
+    private void applyLegUpdates(int partition, Input input) {
         for (int index = 0; index < input.legUpdates.size(); index++) {
             LegUpdate update = input.legUpdates.get(index);
             if (update.partition() != partition) {
@@ -107,18 +115,25 @@ final class Stages {
         }
     }
 
-    void matchFilters(Input input) {
-        if (input instanceof Input.FeedEvent event) {
-            synchronized (filters) {
-                if (event.summary != null) {
-                    filters.dispatchEvent(event.summary);
-                    for (PartitionOrder order : partitionOrders) {
-                        order.addEvent(event.summary);
-                    }
+    void matchFilters(List<Input> slice) {
+        synchronized (filters) {
+            for (Input input : slice) {
+                if (input instanceof Input.FeedEvent event) {
+                    matchEvent(event);
                 }
-                window.addEvent(event.contentHash, event.summary);
+            }
+            window.publishHead();
+        }
+    }
+
+    private void matchEvent(Input.FeedEvent event) {
+        if (event.summary != null) {
+            filters.dispatchEvent(event.summary);
+            for (PartitionOrder order : partitionOrders) {
+                order.addEvent(event.summary);
             }
         }
+        window.addEvent(event.contentHash, event.summary);
     }
 
     /** May be called while the stages run. */
@@ -138,8 +153,8 @@ final class Stages {
         }
     }
 
-    void writeHistory(Input input) {
-        if (history.isEnabled()) {
+    void writeHistory(List<Input> slice) {
+        for (Input input : history.isEnabled() ? slice : List.<Input>of()) {
             history.write(
                     switch (input) {
                         case Input.Client client -> client.observation;

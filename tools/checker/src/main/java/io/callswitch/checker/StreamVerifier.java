@@ -58,13 +58,18 @@ final class StreamVerifier {
         }
     }
 
-    synchronized void addDelivery(long offset, int contentHash, long connectionNumber) {
-        addStep(new Step(offset, true, contentHash, connectionNumber));
+    /** Adds the deliveries whose offsets and content hashes alternate in the first {@code length} of {@code values}. */
+    synchronized void addDeliveries(long[] values, int length, long connectionNumber) {
+        for (int index = 0; index < length; index += 2) {
+            new Step(values[index], true, (int) values[index + 1], connectionNumber).addTo(waitingSteps);
+        }
+        verifyAndLimitWaitingSteps();
     }
 
     /** Adds the server's claim that it has sent every match through {@code offset}. */
     synchronized void addProgress(long offset) {
-        addStep(new Step(offset, false, 0, 0));
+        new Step(offset, false, 0, 0).addTo(waitingSteps);
+        verifyAndLimitWaitingSteps();
     }
 
     synchronized void close() {
@@ -100,10 +105,9 @@ final class StreamVerifier {
         }
     }
 
-    private void addStep(Step step) {
-        step.addTo(waitingSteps);
+    private void verifyAndLimitWaitingSteps() {
         verifyWaitingSteps();
-        if (waitingSteps.size() > Step.FIELD_COUNT * MAX_WAITING_STEP_COUNT) {
+        while (waitingSteps.size() > Step.FIELD_COUNT * MAX_WAITING_STEP_COUNT) {
             skipThrough(Step.removeFrom(waitingSteps).offset);
             findings.countUnverified(UnverifiedCause.BEYOND_HEAD);
         }
@@ -198,17 +202,21 @@ final class StreamVerifier {
 
     /** Nearly every delivery waits for the head, so steps are queued as numbers, with the offset first. */
     private record Step(long offset, boolean delivered, int contentHash, long connectionNumber) {
-        static final int FIELD_COUNT = 4;
+        static final int FIELD_COUNT = 2;
+        private static final long DELIVERED_BIT = 1L << Integer.SIZE;
+        private static final int CONNECTION_SHIFT = Integer.SIZE + 1;
 
         static Step removeFrom(LongQueue queue) {
-            return new Step(queue.remove(), queue.remove() == 1, (int) queue.remove(), queue.remove());
+            long offset = queue.remove();
+            long fields = queue.remove();
+            return new Step(offset, (fields & DELIVERED_BIT) != 0, (int) fields, fields >>> CONNECTION_SHIFT);
         }
 
         void addTo(LongQueue queue) {
             queue.add(offset);
-            queue.add(delivered ? 1 : 0);
-            queue.add(contentHash);
-            queue.add(connectionNumber);
+            queue.add((connectionNumber << CONNECTION_SHIFT)
+                    | (delivered ? DELIVERED_BIT : 0)
+                    | Integer.toUnsignedLong(contentHash));
         }
     }
 }

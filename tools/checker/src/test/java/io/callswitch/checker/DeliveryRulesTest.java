@@ -1,9 +1,22 @@
 package io.callswitch.checker;
 
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class DeliveryRulesTest extends CheckerFixture {
     private final ConsumerRecorder consumer = checker.addConsumer("crm", EventFilter.ALL, 0);
+
+    @ParameterizedTest
+    @ValueSource(ints = {2, 4})
+    void requiresTheEventsThatWaitedForTheHandlerAtAResumption(int resumedAfterOffset) {
+        ConsumerRecorder consumer = checker.addConsumer("crm", EventFilter.ALL, 0);
+        history.deliver(consumer, 1, 2);
+        consumer.recordResumption(2, 4);
+        history.deliverAfter(consumer, resumedAfterOffset);
+
+        assertViolatedRules(resumedAfterOffset == 2 ? new Rule[0] : new Rule[] {Rule.OFFSET_GAP});
+    }
 
     @Test
     void acceptsRedeliveryOfUnacknowledgedEventsAfterReconnect() {

@@ -50,12 +50,19 @@ final class ServerSentEventParser extends ChunkParser {
         }
     }
 
-    /** Searches eight bytes at a time. Returns {@code end} if there is no line feed. */
+    /** Searches 32 bytes at a time, then 8 and then 1. Returns {@code end} if there is no line feed. */
     private static int findLineFeed(byte[] bytes, int start, int end) {
         int index = start;
+        while (index <= end - 4 * Long.BYTES
+                && (markLineFeeds(bytes, index)
+                                | markLineFeeds(bytes, index + Long.BYTES)
+                                | markLineFeeds(bytes, index + 2 * Long.BYTES)
+                                | markLineFeeds(bytes, index + 3 * Long.BYTES))
+                        == 0) {
+            index += 4 * Long.BYTES;
+        }
         for (; index <= end - Long.BYTES; index += Long.BYTES) {
-            long difference = (long) WORDS.get(bytes, index) ^ (LOW_BITS * '\n');
-            long zeroBytes = (difference - LOW_BITS) & ~difference & HIGH_BITS;
+            long zeroBytes = markLineFeeds(bytes, index);
             if (zeroBytes != 0) {
                 return index + Long.numberOfTrailingZeros(zeroBytes) / Byte.SIZE;
             }
@@ -64,5 +71,11 @@ final class ServerSentEventParser extends ChunkParser {
             index++;
         }
         return index;
+    }
+
+    /** The result's lowest set bit is in the first of the eight bytes from {@code index} that is a line feed. */
+    private static long markLineFeeds(byte[] bytes, int index) {
+        long difference = (long) WORDS.get(bytes, index) ^ (LOW_BITS * '\n');
+        return (difference - LOW_BITS) & ~difference & HIGH_BITS;
     }
 }

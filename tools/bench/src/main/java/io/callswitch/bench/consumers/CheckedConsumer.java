@@ -3,6 +3,7 @@ package io.callswitch.bench.consumers;
 import io.callswitch.bench.measurement.RunClock;
 import io.callswitch.bench.workload.ConsumerGroup;
 import io.callswitch.checker.ConsumerRecorder;
+import io.callswitch.checker.EventBatch;
 import io.callswitch.checker.ParallelRecorder;
 import io.callswitch.client.consumer.ConsumerBuilder;
 import io.callswitch.client.consumer.ConsumerListener;
@@ -10,15 +11,17 @@ import io.callswitch.client.consumer.EventConsumer;
 import io.callswitch.client.model.Event;
 import java.net.URI;
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.function.Consumer;
+import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** One consumer whose connections, events and acknowledgments are recorded in the checker. It connects at {@link #start}. */
 final class CheckedConsumer implements ConsumerListener {
+    private static final ThreadLocal<EventBatch> BATCHES = ThreadLocal.withInitial(EventBatch::new);
     private static final Executor HANDLER_THREADS = Thread::startVirtualThread;
 
     final StreamSpecification specification;
@@ -27,18 +30,18 @@ final class CheckedConsumer implements ConsumerListener {
     private final @Nullable ParallelRecorder parallelRecorder;
     private final RunClock clock;
     private final ConsumerBuilder builder;
-    private final Consumer<Event> measurement;
+    private final ObjLongConsumer<Event> measurement;
     private @Nullable EventConsumer consumer;
     private volatile long firstConnectionMicros = Long.MAX_VALUE;
     private volatile long lastReconnectMicros;
 
-    /** {@code measurement} runs at the start of each handler call: on the I/O thread, unless the group has a {@code handler}. */
+    /** {@code measurement} gets each event and the time at which it reached its handler. It runs on the I/O thread, unless the group has a {@code handler}. */
     CheckedConsumer(
             StreamSpecification specification,
             ConsumerRecorder recorder,
             RunClock clock,
             ConsumerBuilder builder,
-            Consumer<Event> measurement) {
+            ObjLongConsumer<Event> measurement) {
         this.specification = specification;
         this.recorder = recorder;
         this.clock = clock;
@@ -51,7 +54,7 @@ final class CheckedConsumer implements ConsumerListener {
         ConsumerGroup.Handler handler = specification.group().handler();
         builder.listener(this);
         consumer = handler == null
-                ? builder.handleInPlace().start(this::handleInPlace)
+                ? builder.handleInPlace().startBatches((events, _) -> handleInPlace(events))
                 : builder.executor(HANDLER_THREADS)
                         .parallelism(handler.parallelism())
                         .start(event -> handleWithDelay(event, handler));
@@ -84,7 +87,7 @@ final class CheckedConsumer implements ConsumerListener {
             lastReconnectMicros = clock.getMicros();
         }
         if (parallelRecorder == null) {
-            recorder.recordConnection(consumerEpoch, afterOffset);
+            recorder.recordResumption(consumerEpoch, afterOffset);
         } else {
             parallelRecorder.recordConnection(consumerEpoch);
         }
@@ -108,16 +111,25 @@ final class CheckedConsumer implements ConsumerListener {
         }
     }
 
-    private void handleInPlace(Event event) {
-        measurement.accept(event);
-        ByteBuffer json = event.getBuffer();
-        int end = json.arrayOffset() + json.limit();
-        recorder.recordEvent(json.array(), end - json.remaining(), end);
+    /** Takes the events of one read. Their time is that after all are hashed, which understates no latency. */
+    private void handleInPlace(List<Event> events) {
+        EventBatch batch = BATCHES.get();
+        for (int index = 0; index < events.size(); index++) {
+            ByteBuffer json = events.get(index).getBuffer();
+            int end = json.arrayOffset() + json.limit();
+            batch.addEvent(json.array(), end - json.remaining(), end);
+        }
+        long receivedMicros = clock.getMicros();
+        for (int index = 0; index < events.size(); index++) {
+            measurement.accept(events.get(index), receivedMicros);
+        }
+        recorder.recordEvents(batch);
+        batch.clear();
     }
 
     private void handleWithDelay(Event event, ConsumerGroup.Handler handler) throws InterruptedException {
         long startOrdinal = Objects.requireNonNull(parallelRecorder).recordHandlerStart();
-        measurement.accept(event);
+        measurement.accept(event, clock.getMicros());
         Thread.sleep(handler.drawDuration(ThreadLocalRandom.current()));
         parallelRecorder.recordHandlerEnd(event.getBytes(), startOrdinal);
     }

@@ -323,10 +323,8 @@ public final class ConsumerFleet implements AutoCloseable {
             builder.partition(specification.partitionIndex());
         }
         var recorder = specification.createRecorder(checker, afterOffset);
-        consumers.add(new CheckedConsumer(specification, recorder, clock, builder, event -> {
+        consumers.add(new CheckedConsumer(specification, recorder, clock, builder, (event, receivedMicros) -> {
             long actionTag = clock.getTagCodec().findTag(event.getBuffer());
-            // One timestamp for all statistics, which excludes the time that they take to parse the event.
-            long receivedMicros = clock.getMicros();
             if (group.handler() == null) {
                 thread.statistics().recordDelivery(statistics, actionTag, receivedMicros, clock);
             } else {

@@ -3,19 +3,14 @@ package io.callswitch.bench.consumers;
 import io.callswitch.bench.measurement.ActionTagCodec;
 import io.callswitch.bench.measurement.RunClock;
 import io.callswitch.client.model.Event;
+import io.callswitch.client.model.EventType;
 import io.callswitch.protocol.CallIds;
-import java.nio.ByteBuffer;
-import java.nio.charset.StandardCharsets;
-import java.util.Arrays;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 
 /** Counts what actually happened, from one unfiltered consumer's events. Confined to that consumer's thread. */
 final class FeedObserver {
-    private static final byte[] TYPE_FIELD = "\"type\":\"".getBytes(StandardCharsets.US_ASCII);
-    private static final byte[] CALL_TYPE_PREFIX = "call.".getBytes(StandardCharsets.US_ASCII);
-    private static final byte[] ATTRIBUTES_TYPE_PREFIX = "call.attr".getBytes(StandardCharsets.US_ASCII);
-
     private final RunClock clock;
     private final Map<Integer, String> ownersByShard = new HashMap<>();
     private final OtherCallsStalls otherCallsStalls;
@@ -43,9 +38,9 @@ final class FeedObserver {
             finishedMeasuredTransferCount += transfer ? measuredCount : 0;
         }
         // This one thread sees every event, so it parses only those that can start, move or end a call.
-        if (hasLifecycleType(event.getBuffer())) {
-            recordCallEvent(event, transfer);
-            otherCallsStalls.recordCallEvent(event, receivedMicros);
+        var fields = new EventFields(event);
+        if (fields.hasLifecycleType()) {
+            recordCallEvent(event, fields, transfer, receivedMicros);
         }
         if (actionTag != ActionTagCodec.ABSENT) {
             otherCallsStalls.recordAction(event, actionTag, receivedMicros);
@@ -63,36 +58,28 @@ final class FeedObserver {
                 finishedMeasuredTransferCount);
     }
 
-    private static boolean hasLifecycleType(ByteBuffer event) {
-        int end = event.arrayOffset() + event.limit();
-        byte[] json = event.array();
-        for (int index = end - event.remaining();
-                index + TYPE_FIELD.length + ATTRIBUTES_TYPE_PREFIX.length <= end;
-                index++) {
-            if (json[index + 1] == TYPE_FIELD[1] && matchesAt(json, index, TYPE_FIELD)) {
-                int typeIndex = index + TYPE_FIELD.length;
-                return matchesAt(json, typeIndex, CALL_TYPE_PREFIX)
-                        && !matchesAt(json, typeIndex, ATTRIBUTES_TYPE_PREFIX);
-            }
+    private void recordCallEvent(Event event, EventFields fields, boolean transfer, long receivedMicros) {
+        String owner = fields.getOwner();
+        String callId = fields.getCallId();
+        EventType type = fields.getType();
+        ownersByShard.put(CallIds.parseShard(callId), owner);
+        otherCallsStalls.recordOwner(callId, owner, receivedMicros);
+        if (type == EventType.CALL_JOINED || type == EventType.CALL_SPLIT) {
+            recordJoinOrSplit(event, owner, transfer, receivedMicros);
         }
-        return false;
-    }
-
-    private static boolean matchesAt(byte[] json, int index, byte[] expected) {
-        return Arrays.equals(json, index, index + expected.length, expected, 0, expected.length);
-    }
-
-    private void recordCallEvent(Event event, boolean transfer) {
-        String owner = event.getOwner();
-        ownersByShard.put(CallIds.parseShard(event.getCallId()), owner);
-        liveCallCount += switch (event.getType()) {
+        liveCallCount += switch (type) {
             case CALL_CREATED -> 1;
             // A join replaces two calls by one.
             case CALL_ENDED, CALL_SPLIT, CALL_JOINED -> -1;
             default -> 0;
         };
+    }
+
+    private void recordJoinOrSplit(Event event, String owner, boolean transfer, long receivedMicros) {
+        List<Event.RelatedCall> sources = event.getSources();
+        otherCallsStalls.recordSuccessors(sources, event.getTargets(), receivedMicros);
         if (transfer) {
-            String otherCallId = event.getSources().get(1).callId();
+            String otherCallId = sources.get(1).callId();
             crossNodeTransferCount += ownersByShard
                             .getOrDefault(CallIds.parseShard(otherCallId), owner)
                             .equals(owner)

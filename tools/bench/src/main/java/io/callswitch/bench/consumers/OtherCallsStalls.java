@@ -3,28 +3,36 @@ package io.callswitch.bench.consumers;
 import io.callswitch.bench.measurement.ActionTagCodec;
 import io.callswitch.bench.measurement.RunClock;
 import io.callswitch.client.model.Event;
-import io.callswitch.client.model.EventType;
 import io.callswitch.protocol.CallIds;
-import java.util.Arrays;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.BitSet;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
-import java.util.Set;
 
 /** For each second and switch node, the highest latency of the actions that do not involve that node. */
 final class OtherCallsStalls {
     /** How long a call involves a node after the node's ownership, or after a join with one of its calls. */
     private static final long INVOLVEMENT_MICROS = RunClock.toMicros(30);
 
-    private final List<String> nodeIds;
-    private final Map<Integer, Map<String, Long>> ownershipEndsByShard = new HashMap<>();
-    private final SequencedMap<String, Successor> successorsByCallId = new LinkedHashMap<>();
-    private final Map<Integer, Second> seconds = new HashMap<>();
+    private static final int UNKNOWN_NODE = -1;
 
-    private record Successor(long createdMicros, Set<String> sourceNodeIds) {}
+    private final List<String> nodeIds;
+    private final Map<String, Integer> nodeIndexesById = new HashMap<>();
+    private final Int2ObjectMap<Ownership> ownershipsByShard = new Int2ObjectOpenHashMap<>();
+    private final SequencedMap<String, Successor> successorsByCallId = new LinkedHashMap<>();
+    private final Int2ObjectMap<Second> seconds = new Int2ObjectOpenHashMap<>();
+
+    private record Successor(long createdMicros, BitSet sourceNodes) {}
+
+    /** A shard's present owner, and when each earlier one lost it. */
+    private static final class Ownership {
+        final Map<Integer, Long> endMicrosByNode = new HashMap<>();
+        int ownerIndex = UNKNOWN_NODE;
+    }
 
     private final class Second {
         final long[] stallMicrosByNode = new long[nodeIds.size()];
@@ -34,19 +42,23 @@ final class OtherCallsStalls {
     /** A node's index in {@code nodeIds} is its entry node index. */
     OtherCallsStalls(List<String> nodeIds) {
         this.nodeIds = nodeIds;
+        nodeIds.forEach(nodeId -> nodeIndexesById.put(nodeId, nodeIndexesById.size()));
     }
 
-    /** Follows owners, and also joins and splits, because a successor's events wait for those of its sources. */
-    void recordCallEvent(Event event, long nowMicros) {
-        Map<String, Long> ownershipEnds = getOwnershipEnds(event.getCallId());
-        ownershipEnds.replaceAll((_, endMicros) -> Math.min(endMicros, nowMicros));
-        ownershipEnds.put(event.getOwner(), Long.MAX_VALUE);
-        if (event.getType() == EventType.CALL_JOINED || event.getType() == EventType.CALL_SPLIT) {
-            var successor = new Successor(nowMicros, new HashSet<>());
-            event.getSources()
-                    .forEach(source -> successor.sourceNodeIds.addAll(findInvolvedNodes(source.callId(), nowMicros)));
-            event.getTargets().forEach(target -> successorsByCallId.put(target.callId(), successor));
+    void recordOwner(String callId, String ownerId, long nowMicros) {
+        Ownership ownership = getOwnership(callId);
+        int ownerIndex = nodeIndexesById.getOrDefault(ownerId, UNKNOWN_NODE);
+        if (ownership.ownerIndex != ownerIndex && ownership.ownerIndex != UNKNOWN_NODE) {
+            ownership.endMicrosByNode.put(ownership.ownerIndex, nowMicros);
         }
+        ownership.ownerIndex = ownerIndex;
+    }
+
+    /** Follows a join or split, because a successor's events wait for those of its sources. */
+    void recordSuccessors(List<Event.RelatedCall> sources, List<Event.RelatedCall> targets, long nowMicros) {
+        var successor = new Successor(nowMicros, new BitSet());
+        sources.forEach(source -> successor.sourceNodes.or(findInvolvedNodes(source.callId(), nowMicros)));
+        targets.forEach(target -> successorsByCallId.put(target.callId(), successor));
         while (!successorsByCallId.isEmpty()
                 && successorsByCallId.firstEntry().getValue().createdMicros < nowMicros - INVOLVEMENT_MICROS) {
             successorsByCallId.pollFirstEntry();
@@ -61,14 +73,18 @@ final class OtherCallsStalls {
         if (latencyMicros <= second.minStallMicros) {
             return;
         }
-        Set<String> involvedIds = findInvolvedNodes(event.getCallId(), scheduledMicros);
-        involvedIds.add(event.getOwner());
+        var fields = new EventFields(event);
+        BitSet involvedNodes = findInvolvedNodes(fields.getCallId(), scheduledMicros);
+        int ownerIndex = nodeIndexesById.getOrDefault(fields.getOwner(), UNKNOWN_NODE);
+        second.minStallMicros = Long.MAX_VALUE;
         for (int index = 0; index < nodeIds.size(); index++) {
-            if (index != ActionTagCodec.getEntryNodeIndex(actionTag) && !involvedIds.contains(nodeIds.get(index))) {
+            if (index != ActionTagCodec.getEntryNodeIndex(actionTag)
+                    && index != ownerIndex
+                    && !involvedNodes.get(index)) {
                 second.stallMicrosByNode[index] = Math.max(second.stallMicrosByNode[index], latencyMicros);
             }
+            second.minStallMicros = Math.min(second.minStallMicros, second.stallMicrosByNode[index]);
         }
-        second.minStallMicros = Arrays.stream(second.stallMicrosByNode).min().orElseThrow();
     }
 
     /** Returns the stall in milliseconds by node id, for the actions scheduled in the given seconds. */
@@ -82,19 +98,26 @@ final class OtherCallsStalls {
         return stalls;
     }
 
-    private Set<String> findInvolvedNodes(String callId, long timeMicros) {
+    private BitSet findInvolvedNodes(String callId, long timeMicros) {
+        var involvedNodes = new BitSet();
         Successor successor = successorsByCallId.get(callId);
-        Set<String> involvedIds = new HashSet<>(successor == null ? Set.of() : successor.sourceNodeIds);
-        getOwnershipEnds(callId).forEach((nodeId, endMicros) -> {
+        if (successor != null && successor.createdMicros >= timeMicros - INVOLVEMENT_MICROS) {
+            involvedNodes.or(successor.sourceNodes);
+        }
+        Ownership ownership = getOwnership(callId);
+        if (ownership.ownerIndex != UNKNOWN_NODE) {
+            involvedNodes.set(ownership.ownerIndex);
+        }
+        ownership.endMicrosByNode.forEach((nodeIndex, endMicros) -> {
             if (endMicros > timeMicros - INVOLVEMENT_MICROS) {
-                involvedIds.add(nodeId);
+                involvedNodes.set(nodeIndex);
             }
         });
-        return involvedIds;
+        return involvedNodes;
     }
 
-    private Map<String, Long> getOwnershipEnds(String callId) {
-        return ownershipEndsByShard.computeIfAbsent(CallIds.parseShard(callId), _ -> new HashMap<>());
+    private Ownership getOwnership(String callId) {
+        return ownershipsByShard.computeIfAbsent(CallIds.parseShard(callId), _ -> new Ownership());
     }
 
     private Second getSecond(int secondIndex) {

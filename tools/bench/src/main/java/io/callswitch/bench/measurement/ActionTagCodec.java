@@ -2,6 +2,7 @@ package io.callswitch.bench.measurement;
 
 import java.nio.ByteBuffer;
 import java.util.HexFormat;
+import java.util.stream.IntStream;
 
 /**
  * An action's scheduled time, entry node and kind, as the end of its {@code user_data}. That is also the end of its event, so a consumer
@@ -20,6 +21,10 @@ public record ActionTagCodec(char clockId) {
     private static final int VALUE_DIGIT_COUNT = 14;
     private static final int ENTRY_NODE_BITS = 12;
     private static final int EVENT_SUFFIX_LENGTH = "\"}}".length();
+
+    private static final int[] DIGIT_VALUES = IntStream.range(0, 256)
+            .map(code -> HexFormat.isHexDigit(code) ? HexFormat.fromHexDigit(code) : -1)
+            .toArray();
 
     /** The number of bytes that an action tag adds to {@code user_data}. */
     public static final int LENGTH = 1 + CLOCK_DIGIT_COUNT + VALUE_DIGIT_COUNT;
@@ -60,11 +65,9 @@ public record ActionTagCodec(char clockId) {
     private static long parseDigits(byte[] json, int start, int digitCount) {
         long value = 0;
         for (int index = start; index < start + digitCount; index++) {
-            if (!HexFormat.isHexDigit(json[index])) {
-                return ABSENT;
-            }
-            value = value * 16 + HexFormat.fromHexDigit(json[index]);
+            // The -1 of another character keeps the value negative, since at most 15 digits follow.
+            value = (value << 4) | DIGIT_VALUES[json[index] & 0xFF];
         }
-        return value;
+        return value < 0 ? ABSENT : value;
     }
 }

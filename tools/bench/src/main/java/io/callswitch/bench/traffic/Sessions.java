@@ -5,8 +5,6 @@ import io.callswitch.bench.workload.Activity;
 import io.callswitch.bench.workload.Flow;
 import io.callswitch.bench.workload.Phase;
 import io.callswitch.bench.workload.Step;
-import it.unimi.dsi.fastutil.doubles.DoubleArrayList;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.PrimitiveIterator;
@@ -19,7 +17,6 @@ import org.jspecify.annotations.Nullable;
 
 /** One generator thread's share of the sessions: their arrivals, conversations and activities. */
 final class Sessions {
-    private static final int NOT_IDLE = -1;
 
     private final TrafficPlan plan;
     private final double share;
@@ -27,11 +24,8 @@ final class Sessions {
     private final Timers timers;
     private final RandomValues values;
     private final double[] conversationSecondsByPhase;
-    private final double maxActivityWeight;
-    private final List<Session> idleSessions = new ArrayList<>();
-    // The weights of idleSessions, so that a rejected sample costs no cache miss.
-    private final DoubleArrayList idleWeights = new DoubleArrayList();
     private @Nullable OtherSites otherSites;
+    private final WeightedPool<Session> idleSessions;
     private int unfilledCount;
     private long warmUpStartMicros;
     private double surgeSessionRate;
@@ -47,7 +41,7 @@ final class Sessions {
                 .mapToDouble(plan::getMeanConversationSeconds)
                 .toArray();
         double sigma = plan.workload().distributions().activitySigma();
-        maxActivityWeight = Math.exp(3 * sigma - sigma * sigma / 2);
+        idleSessions = new WeightedPool<>(Math.exp(3 * sigma - sigma * sigma / 2));
     }
 
     /** Must precede the first session. */
@@ -82,8 +76,10 @@ final class Sessions {
     /** Starts the arrivals. The filled conversations get residual lengths, so every rate is steady from the start. */
     void startArrivals(long startMicros) {
         warmUpStartMicros = startMicros;
-        idleSessions.forEach(session -> session.scheduleTeardown(
-                startMicros + RunClock.toMicros(values.drawResidualDuration(conversationSecondsByPhase[0]))));
+        idleSessions
+                .streamItems()
+                .forEach(session -> session.scheduleTeardown(
+                        startMicros + RunClock.toMicros(values.drawResidualDuration(conversationSecondsByPhase[0]))));
         plan.workload()
                 .flows()
                 .forEach((name, flow) ->
@@ -148,26 +144,19 @@ final class Sessions {
             runner.statistics().selectByTime(runner.clock(), micros).recordSkippedActivity();
             return;
         }
-        // Rejection sampling selects a session in proportion to its weight.
-        int index;
-        do {
-            index = values.random.nextInt(idleSessions.size());
-        } while (values.random.nextDouble(maxActivityWeight) >= idleWeights.getDouble(index));
-        Session session = idleSessions.get(index);
-        session.leaveIdleSessions();
+        Session session = idleSessions.drawItem(values.random);
+        idleSessions.removeItem(session);
         runner.runSteps(activity.steps(), session.variables, micros, session::continueConversation);
     }
 
     /** One customer. It is idle while it is in its conversation and runs no activity. A failed step abandons it. */
-    private final class Session {
+    private final class Session extends WeightedPool.Item {
         private final Flow flow;
         private final Variables variables = new Variables(values);
-        private final double activityWeight =
-                values.drawLognormal(1, plan.workload().distributions().activitySigma());
-        private int idleIndex = NOT_IDLE;
         private boolean teardownDue;
 
         Session(Flow flow) {
+            super(values.drawLognormal(1, plan.workload().distributions().activitySigma()));
             this.flow = flow;
         }
 
@@ -175,31 +164,18 @@ final class Sessions {
             if (succeeded && teardownDue) {
                 startTeardown(timers.getMicros());
             } else if (succeeded) {
-                idleIndex = idleSessions.size();
-                idleSessions.add(this);
-                idleWeights.add(activityWeight);
+                idleSessions.addItem(this);
             }
         }
 
         void scheduleTeardown(long micros) {
             timers.scheduleAt(micros, () -> {
                 teardownDue = true;
-                if (idleIndex != NOT_IDLE) {
-                    leaveIdleSessions();
+                if (isInPool()) {
+                    idleSessions.removeItem(this);
                     startTeardown(micros);
                 }
             });
-        }
-
-        void leaveIdleSessions() {
-            Session last = idleSessions.removeLast();
-            idleWeights.popDouble();
-            if (idleIndex < idleSessions.size()) {
-                idleSessions.set(idleIndex, last);
-                idleWeights.set(idleIndex, last.activityWeight);
-                last.idleIndex = idleIndex;
-            }
-            idleIndex = NOT_IDLE;
         }
 
         private void startTeardown(long micros) {

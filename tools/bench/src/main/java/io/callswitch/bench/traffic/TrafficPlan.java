@@ -121,7 +121,7 @@ public record TrafficPlan(
     }
 
     /** Returns this partition's highest event rate in any phase or burst. */
-    double getPeakEventRate() {
+    public double getPeakEventRate() {
         return listOwnSites().stream().mapToDouble(this::getPeakEventRate).sum();
     }
 

@@ -1,17 +1,26 @@
 package io.callswitch.bench.traffic;
 
 import io.callswitch.bench.workload.Step;
-import it.unimi.dsi.fastutil.objects.Object2ObjectArrayMap;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /** One session's variables. */
 final class Variables {
+    /** A session is seldom in the cache, so it has one array and no names to compare. */
+    private static final Map<String, Integer> INDEXES_BY_NAME = new ConcurrentHashMap<>();
+
+    private static final Map<String, String> NAMES_BY_TEMPLATE = new ConcurrentHashMap<>();
+    private static final AtomicInteger NEXT_INDEX = new AtomicInteger();
+
     private RandomValues random;
-    private final Map<String, String> values = new Object2ObjectArrayMap<>(8);
+    /** By {@link #getIndex}. */
+    private @Nullable String[] values = new String[INDEXES_BY_NAME.size()];
+
     private boolean payloadUsed;
 
     Variables(RandomValues random) {
@@ -24,14 +33,17 @@ final class Variables {
     }
 
     void setValue(String name, String value) {
-        values.put(name, value);
+        int index = getIndex(name);
+        if (index >= values.length) {
+            values = Arrays.copyOf(values, index + 1);
+        }
+        values[index] = value;
     }
 
     /** Returns {@code template} with each variable replaced by its value. */
     Object resolveTemplate(Object template) {
         return switch (template) {
-            case String text
-            when text.startsWith(Step.VARIABLE_PREFIX) -> getValue(text.substring(Step.VARIABLE_PREFIX.length()));
+            case String text when text.startsWith(Step.VARIABLE_PREFIX) -> getValue(getName(text));
             case List<?> list -> list.stream().map(this::resolveTemplate).toList();
             case Map<?, ?> map -> {
                 Map<Object, @Nullable Object> resolved = new LinkedHashMap<>();
@@ -56,10 +68,37 @@ final class Variables {
                 yield random.drawPayload();
             }
             case "digit" -> random.drawDigit();
-            case "number" -> values.computeIfAbsent(name, _ -> random.drawPhoneNumber());
-            case "agent_id", "other_agent_id" -> values.computeIfAbsent(name, _ -> random.drawAgentId());
-            case "queue", "other_queue" -> values.computeIfAbsent(name, _ -> random.drawQueue());
-            default -> Objects.requireNonNull(values.get(name), name);
+            default -> {
+                int index = getIndex(name);
+                String value = index < values.length ? values[index] : null;
+                if (value == null) {
+                    value = drawSessionValue(name);
+                    setValue(name, value);
+                }
+                yield value;
+            }
         };
+    }
+
+    private String drawSessionValue(String name) {
+        return switch (name) {
+            case "number" -> random.drawPhoneNumber();
+            case "agent_id", "other_agent_id" -> random.drawAgentId();
+            case "queue", "other_queue" -> random.drawQueue();
+            default -> throw new IllegalStateException("The variable " + name + " has no value");
+        };
+    }
+
+    private static String getName(String template) {
+        String name = NAMES_BY_TEMPLATE.get(template);
+        return name != null
+                ? name
+                : NAMES_BY_TEMPLATE.computeIfAbsent(template, _ -> template.substring(Step.VARIABLE_PREFIX.length()));
+    }
+
+    /** {@code computeIfAbsent} alone would lock a bin that has several names. */
+    private static int getIndex(String name) {
+        Integer index = INDEXES_BY_NAME.get(name);
+        return index != null ? index : INDEXES_BY_NAME.computeIfAbsent(name, _ -> NEXT_INDEX.getAndIncrement());
     }
 }

@@ -43,17 +43,17 @@ class OtherCallsStallsTest {
 
     @Test
     void excludesOwnersOfBothSourcesOfAJoin() {
-        stalls.recordCallEvent(parseEvent("""
+        Event join = parseEvent("""
                 'call_id':'c2-2','owner':'b','type':'call.joined','data':{'targets':[{'call_id':'c2-2','leg_ids':[]}],
-                'sources':[{'call_id':'c2-1','last_sequence':1},{'call_id':'c1-1','last_sequence':1}]}"""), 0);
+                'sources':[{'call_id':'c2-1','last_sequence':1},{'call_id':'c1-1','last_sequence':1}]}""");
+        stalls.recordSuccessors(join.getSources(), join.getTargets(), 0);
         recordAction(1, "c2-2", "b", ActionTagCodec.NO_ENTRY_NODE, 700);
 
         assertThat(stalls.getStalls(1, 1).values()).containsExactly(0.0, 0.0, 700.0);
     }
 
     private void recordCreation(String callId, String owner) {
-        stalls.recordCallEvent(
-                parseEvent("'call_id':'%s','owner':'%s','type':'call.created'".formatted(callId, owner)), 0);
+        stalls.recordOwner(callId, owner, 0);
     }
 
     private void recordAction(int second, String callId, String owner, int entryNodeIndex, long latencyMillis) {

@@ -82,8 +82,9 @@ public final class BenchCommand implements Callable<Integer> {
     @Option(
             names = "--threads",
             paramLabel = "N",
-            description = "The number of consumer threads, and the limit on generator threads.")
-    private int threadCount = BenchOptions.getDefaultThreadCount();
+            description =
+                    "The number of consumer threads, and the limit on generator threads. By default, it follows the cores and the event rate.")
+    private @Nullable Integer threadCount;
 
     @Option(names = "--no-faults", description = "Leave out the workload's faults.")
     private boolean skipFaults;
@@ -157,16 +158,17 @@ public final class BenchCommand implements Callable<Integer> {
         if (workload == null) {
             throw new ParameterException(spec.commandLine(), "Missing required option: '--workload=NAME_OR_FILE'");
         }
+        var partition = new Partition(partitionNumber, partitionCount);
         var options = new BenchOptions(
                 workload,
                 selectTarget(workload),
                 scale,
                 durationSeconds,
                 seed,
-                threadCount,
+                threadCount != null ? threadCount : BenchOptions.selectThreadCount(workload, scale, partition),
                 !skipFaults,
                 historyFile,
-                new Partition(partitionNumber, partitionCount),
+                partition,
                 startTime,
                 subscriptionPartitionCount);
         output.checkFiles();
