@@ -15,12 +15,14 @@ import type {
 } from "./consumer/options.js";
 import { CallswitchError } from "./errors.js";
 import type * as api from "./generated/schemas.js";
+import { CreationShards } from "./transport/creation-shards.js";
 import { Endpoints } from "./transport/endpoints.js";
 import { type HttpMethod, IS_NODE } from "./transport/http.js";
 import { appendFilter, appendQuery, formatResourcePath } from "./transport/paths.js";
 import { Requests, type SendOptions } from "./transport/requests.js";
 import type { RequestOptions } from "./transport/retries.js";
 import { ShardOwners } from "./transport/shard-owners.js";
+import { locateSite } from "./transport/site-locator.js";
 
 /** An unfiltered snapshot can have tens of megabytes. */
 const SNAPSHOT_ATTEMPT_TIMEOUT_MS = 5000;
@@ -45,6 +47,8 @@ export interface ClientOptions {
   urls: readonly string[];
   /** The application's bearer token. */
   token: string;
+  /** The site in which the application runs. The client prefers that site's URLs and shards, and uses others while they fail. */
+  site?: string;
   /** The nodes for commands, signals and `getCall`, which may be switch nodes. The default is `urls`. */
   commandUrls?: readonly string[];
   /** `websocket` pipelines commands and signals on one connection per node, in Node.js only. The default is `http`. */
@@ -70,15 +74,19 @@ export class CallswitchClient {
   readonly #gateways: Endpoints;
   readonly #commandNodes: Endpoints;
   readonly #requests: Requests;
+  readonly #creationShards: CreationShards;
   readonly #owners: ShardOwners | undefined;
   readonly #usesWebSocket: boolean;
   readonly #consumers = new Set<EventConsumer>();
   #closed = false;
 
   constructor(options: ClientOptions) {
-    const { token, commandTransport = "http", requestTimeoutMs = 30_000, attemptTimeoutMs } = options;
+    const { token, site, commandTransport = "http", requestTimeoutMs = 30_000, attemptTimeoutMs } = options;
     if (typeof token !== "string" || !/^[!-~]+$/.test(token)) {
       throw new TypeError("token must be a non-empty string of printable ASCII characters with no whitespace");
+    }
+    if (site !== undefined && (typeof site !== "string" || site.trim() === "")) {
+      throw new TypeError("site must be a string that is not blank");
     }
     this.#usesWebSocket = commandTransport === "websocket";
     if (this.#usesWebSocket ? !IS_NODE : commandTransport !== "http") {
@@ -87,14 +95,36 @@ export class CallswitchClient {
     this.#gateways = new Endpoints(options.urls);
     this.#commandNodes = new Endpoints(options.commandUrls ?? options.urls);
     this.#requests = new Requests({ authorization: `Bearer ${token}` }, requestTimeoutMs, attemptTimeoutMs);
+    this.#creationShards = new CreationShards(this.#requests, this.#commandNodes, site?.trim());
+    if (site !== undefined) {
+      for (const endpoints of [this.#gateways, this.#commandNodes]) locateSite(this.#requests, endpoints, site.trim());
+    }
     if ((options.ownerRouting ?? true) && !this.#commandNodes.hasSingleUrl) {
-      this.#owners = new ShardOwners(this.#requests, this.#commandNodes);
+      this.#owners = new ShardOwners(this.#requests, this.#commandNodes, this.#creationShards);
     }
   }
 
-  /** Starts a call, once, however many attempts that takes. */
+  /** Starts a call, once, however many attempts that takes. With no `request_id`, it goes to an online shard of the client's site. */
   createCall(command: api.CreateCallCommand, options?: RequestOptions): Promise<api.CreateCallResult> {
-    return this.#submitCommand(undefined, "/v1/calls", command, options);
+    if (typeof command.request_id === "string") return this.#submitCommand(undefined, "/v1/calls", command, options);
+    return this.#creationShards.sendCreation(
+      options?.timeoutMs ?? this.#requests.requestTimeoutMs,
+      (requestId, routing) =>
+        this.#submitCommand(
+          undefined,
+          "/v1/calls",
+          { ...command, request_id: command.request_id ?? requestId },
+          { ...options, ...routing },
+        ),
+    );
+  }
+
+  /**
+   * Returns a UUIDv7 that puts a new call on an online shard of the client's site, or on that of `relatedCallId`, which it will join.
+   * It returns any UUIDv7 until the client has learned the shards, which its first use starts.
+   */
+  generateCreationId(relatedCallId?: string): string {
+    return this.#creationShards.generateId(relatedCallId);
   }
 
   /** Resolves once the command's result event is saved. `callId` may be a conference id. */
@@ -256,10 +286,11 @@ export class CallswitchClient {
     callId: string | undefined,
     path: string,
     kind: "command" | "signal",
-    body: object,
+    body: api.CommandFields | api.Signal,
     requestOptions?: RequestOptions,
   ): Promise<T> {
-    const options = { ...requestOptions, route: this.#owners?.routeRequest(callId) };
+    const route = this.#owners?.routeRequest(callId, (body as api.CommandFields).request_id);
+    const options = { ...requestOptions, route };
     return this.#usesWebSocket
       ? this.#requests.sendWebSocketMessage(this.#commandNodes, { callId, kind }, path, body, options)
       : this.#requests.sendHttp(this.#commandNodes, "POST", path, body, options);

@@ -181,7 +181,7 @@ export class ResumingStream {
     const minTimeoutMs = this.#usesShortTimeouts ? gateways.minAttemptTimeoutMs : 0;
     const readMessages = await attempt.runWithTimeout(
       Math.max(this.#failureCount === 0 ? idleTimeoutMs : reconnectTimeoutMs, minTimeoutMs),
-      () => this.#openConnection(url + path, attempt.signal),
+      () => this.#openConnection(url + path, !gateways.isOnlyLocalUrl(url), attempt.signal),
     );
     gateways.reportLatency(performance.now() - this.#requestTimeMs);
     for (;;) {
@@ -193,10 +193,15 @@ export class ResumingStream {
         this.receivedOffset = await this.sink.loadOffset(this.connection);
         return;
       }
+      if (gateways.shouldLeave(url)) {
+        this.#isMoving = true;
+        this.#assignedUrl = undefined;
+        throw new CallswitchError("unavailable", "refused", `The stream returns from ${url} to the client's site`);
+      }
     }
   }
 
-  async #openConnection(url: string, signal: AbortSignal): Promise<StreamReader> {
+  async #openConnection(url: string, movable: boolean, signal: AbortSignal): Promise<StreamReader> {
     const { partition, isShared, instance } = this.assignment;
     this.#requestTimeMs = performance.now();
     // The path of a ticket can make every connection a standby, which resumes no epoch.
@@ -206,7 +211,7 @@ export class ResumingStream {
       appendQuery(url, {
         after_offset: this.#resumesAtCursor ? undefined : this.receivedOffset,
         heartbeat_ms: this.#usesShortTimeouts ? SINGLE_URL_HEARTBEAT_MS : undefined,
-        movable: this.source.gateways.hasSingleUrl ? undefined : "true",
+        movable: this.source.gateways.hasSingleUrl ? undefined : String(movable),
         instance_id: instance.id,
         attempt: ++instance.attemptCount,
         resume_epoch: this.#consumerEpoch > 0 && !isStandby ? this.#consumerEpoch : undefined,

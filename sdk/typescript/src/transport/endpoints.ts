@@ -10,10 +10,13 @@ const ROUND_TRIPS_PER_ATTEMPT = 5;
 const MAX_DURATION_FACTOR = 1.5;
 const MAX_LINK_TIMEOUT_MS = 5000;
 
-/** Interchangeable nodes. Uses one, chosen at random, until it fails. */
+/** Interchangeable nodes. Uses one, chosen at random, until it fails or one of the client's site is serving. */
 export class Endpoints {
   readonly urls: readonly string[];
   #index: number;
+  /** The URLs in the client's site, and those of them that were serving at their last check and have not failed since. */
+  readonly #localUrls = new Set<string>();
+  readonly #servingLocalUrls = new Set<string>();
   /** The moving average of the fraction of responses that took over half of a short attempt's timeout. */
   #slowResponseFraction = 0;
   /** An upper bound of the round-trip time. One fast response lowers it at once, so a slow node raises it little. */
@@ -53,9 +56,27 @@ export class Endpoints {
 
   /** Returns `suggestedUrl` only if it is configured, because the token must go nowhere else. Otherwise avoids `previousUrl`. */
   selectReplacement(previousUrl: string, suggestedUrl: string): string {
-    const otherUrls = this.urls.filter((url) => url !== previousUrl);
+    const otherUrls = (this.#servingLocalUrls.size > 0 ? [...this.#servingLocalUrls] : this.urls).filter(
+      (url) => url !== previousUrl,
+    );
     if (otherUrls.includes(suggestedUrl)) return suggestedUrl;
     return otherUrls[Math.floor(Math.random() * otherUrls.length)] ?? previousUrl;
+  }
+
+  /** Returns whether `url` is in another site, while a node of the client's site is serving. */
+  shouldLeave(url: string): boolean {
+    return this.#servingLocalUrls.size > 0 && !this.#localUrls.has(url);
+  }
+
+  /** Returns whether a stream that left `url` would only return to it. */
+  isOnlyLocalUrl(url: string): boolean {
+    return this.#localUrls.size === 1 && this.#localUrls.has(url);
+  }
+
+  reportLocation(url: string, isLocal: boolean, isServing: boolean): void {
+    this.#localUrls[isLocal ? "add" : "delete"](url);
+    this.#servingLocalUrls[isLocal && isServing ? "add" : "delete"](url);
+    if (this.shouldLeave(this.currentUrl)) this.#selectLocalUrl();
   }
 
   /** Records the time until a node's response to a request or a stream. */
@@ -73,6 +94,14 @@ export class Endpoints {
 
   /** Concurrent failures of one node advance the selection only once. */
   reportFailure(url: string): void {
-    if (url === this.currentUrl) this.#index = (this.#index + 1) % this.urls.length;
+    this.#servingLocalUrls.delete(url);
+    if (url !== this.currentUrl) return;
+    if (this.#servingLocalUrls.size > 0) this.#selectLocalUrl();
+    else this.#index = (this.#index + 1) % this.urls.length;
+  }
+
+  #selectLocalUrl(): void {
+    const candidates = [...this.#servingLocalUrls];
+    this.#index = this.urls.indexOf(candidates[Math.floor(Math.random() * candidates.length)]!);
   }
 }

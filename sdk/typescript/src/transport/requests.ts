@@ -1,12 +1,13 @@
 import { CallswitchError, requireIntegers } from "../errors.js";
 import { formatJson } from "../json.js";
 import { CommandSocket } from "./command-socket.js";
-import type { Endpoints } from "./endpoints.js";
+import { Endpoints } from "./endpoints.js";
 import { fetchResponse, type HttpMethod, readJson } from "./http.js";
 import { type AttemptSender, type RequestOptions, type RoutingOptions, sendWithRetries } from "./retries.js";
 
 const MAX_PENDING_REQUESTS = 16_384;
 const MAX_BODY_BYTES = 64 * 1024;
+const FETCH_TIMEOUT_MS = 1000;
 
 export interface SendOptions extends RequestOptions {
   /** Whether the request may be sent again after an attempt with an unknown outcome. */
@@ -33,10 +34,20 @@ export class Requests {
 
   constructor(
     readonly headers: Record<string, string>,
-    private readonly requestTimeoutMs: number,
+    readonly requestTimeoutMs: number,
     private readonly attemptTimeoutMs: number | undefined,
   ) {
     requireIntegers(1, { requestTimeoutMs, attemptTimeoutMs });
+  }
+
+  get closed(): boolean {
+    return this.#closed;
+  }
+
+  /** Sends `GET path` to `url` with no retry. Resolves to undefined after any failure. */
+  fetchOnce<T>(url: string, path: string): Promise<T | undefined> {
+    const options = { timeoutMs: FETCH_TIMEOUT_MS, attemptTimeoutMs: FETCH_TIMEOUT_MS, singleAttempt: true };
+    return this.sendHttp<T>(new Endpoints([url]), "GET", path, undefined, options).catch(() => undefined);
   }
 
   async sendHttp<T>(

@@ -25,6 +25,8 @@ export interface Route {
 export interface RoutingOptions {
   route?: Route;
   singleAttempt?: boolean;
+  /** For a creation whose id the caller can replace. While it returns true, the request ends as soon as it is certain to have no effect. */
+  isShardOffline?: () => boolean;
   /** Exempts the request from the limit on pending requests. A partition has at most two pending acknowledgments. */
   isAcknowledgment?: boolean;
 }
@@ -50,6 +52,8 @@ export async function sendWithRetries<T>(
   const usesDefaultTimeout = policy.idempotent && policy.attemptTimeoutMs === undefined;
   let failure = new CallswitchError("aborted", "refused", "The request was aborted, or the client is closed");
   let mayHaveTakenEffect = false;
+  // A node refuses a request for an offline shard later than an attempt times out, which would leave its outcome unknown.
+  const awaitsRefusal = () => !mayHaveTakenEffect && getRemainingMs() > 0 && policy.isShardOffline?.() === true;
 
   for (let attemptCount = 1; !policy.signal.aborted; attemptCount++) {
     const route = attemptCount === 1 ? policy.route : undefined;
@@ -61,7 +65,7 @@ export async function sendWithRetries<T>(
       const minTimeoutMs = usesDefaultTimeout ? endpoints.minAttemptTimeoutMs : 0;
       const fullTimeoutMs = Math.max(isShort ? SHORT_ATTEMPT_TIMEOUT_MS : attemptTimeoutMs, minTimeoutMs);
       const timeoutMs = Math.min(fullTimeoutMs, getRemainingMs());
-      const result = await attempt.runWithTimeout(timeoutMs, () => sendAttempt(url, attempt.signal));
+      const result = await attempt.runWithTimeout(timeoutMs, () => sendAttempt(url, attempt.signal), awaitsRefusal);
       if (usesDefaultTimeout) endpoints.reportSuccess(performance.now() - startMs);
       return result;
     } catch (error) {
@@ -70,7 +74,7 @@ export async function sendWithRetries<T>(
       attempt.detachFromParent();
     }
     mayHaveTakenEffect ||= failure.outcome === "unknown";
-    if (!failure.retryable || policy.signal.aborted || policy.singleAttempt) break;
+    if (!failure.retryable || policy.signal.aborted || policy.singleAttempt || awaitsRefusal()) break;
     if (failure.code === "overloaded" && policy.retryOverloaded === false && !mayHaveTakenEffect) break;
     // Forwarding would only add to the work of an overloaded owner.
     if (failure.code !== "overloaded") route?.reportFailure();

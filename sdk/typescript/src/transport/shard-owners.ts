@@ -1,5 +1,6 @@
 import type { OwnedShards } from "../generated/schemas.js";
-import { Endpoints } from "./endpoints.js";
+import type { CreationShards } from "./creation-shards.js";
+import type { Endpoints } from "./endpoints.js";
 import type { Requests } from "./requests.js";
 import type { Route } from "./retries.js";
 
@@ -19,10 +20,11 @@ export class ShardOwners {
   constructor(
     private readonly requests: Requests,
     private readonly endpoints: Endpoints,
+    private readonly creationShards: CreationShards,
   ) {}
 
-  /** Returns the route for one request to `callId`, if its owner is known. A creation has no `callId`. */
-  routeRequest(callId = ""): Route | undefined {
+  /** Returns the route for one request to `callId`, if its owner is known. A creation has only its `requestId`. */
+  routeRequest(callId: string | undefined, requestId = ""): Route | undefined {
     if (
       ++this.#requestCount >= REQUESTS_PER_REFRESHED_URL * this.endpoints.urls.length &&
       performance.now() >= this.#nextRefreshMs
@@ -31,29 +33,22 @@ export class ShardOwners {
       this.#nextRefreshMs = performance.now() + REFRESH_INTERVAL_MS;
       for (const url of this.endpoints.urls) void this.#refreshShards(url);
     }
-    // A creation's shard is a SHA-256 hash, for which browsers have no synchronous function. Any owner spares the gateways.
+    // While a creation's shard is unknown, any owner spares the gateways.
     const shard =
-      callId === "" ? Math.floor(Math.random() * this.#routesByShard.size) : Number.parseInt(callId.slice(1), 10);
+      callId === undefined
+        ? (this.creationShards.predictShard(requestId) ?? Math.floor(Math.random() * this.#routesByShard.size))
+        : Number.parseInt(callId.slice(1), 10);
     return this.#routesByShard.get(shard);
   }
 
   async #refreshShards(url: string): Promise<void> {
     const route = { url, reportFailure: () => this.#forgetShards(url) };
-    const options = { timeoutMs: REFRESH_INTERVAL_MS, attemptTimeoutMs: REFRESH_INTERVAL_MS, singleAttempt: true };
-    try {
-      const response = await this.requests.sendHttp<OwnedShards>(
-        new Endpoints([url]),
-        "GET",
-        "/v1/shards",
-        undefined,
-        options,
-      );
-      this.#forgetShards(url);
-      if (response.degraded) this.endpoints.reportFailure(url);
-      for (const shard of response.owned_shards) this.#routesByShard.set(shard, route);
-    } catch {
-      this.#forgetShards(url);
-    }
+    const response = await this.requests.fetchOnce<OwnedShards>(url, this.creationShards.path);
+    this.#forgetShards(url);
+    if (!Array.isArray(response?.owned_shards)) return;
+    this.creationShards.handleResponse(response);
+    if (response.degraded) this.endpoints.reportFailure(url);
+    for (const shard of response.owned_shards) this.#routesByShard.set(shard, route);
   }
 
   #forgetShards(url: string): void {

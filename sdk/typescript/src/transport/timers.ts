@@ -1,5 +1,6 @@
 /** After a blocked event loop, timers run before input is read. A timeout waits this much longer for such input. */
 const INPUT_POLL_MS = 5;
+const WAIT_POLL_MS = 100;
 
 /** Returns an exponential delay with jitter, which spreads the clients of a failed node over time. */
 export function getBackoffMs(failureCount: number, maxDelayMs: number): number {
@@ -33,13 +34,14 @@ export class AttemptController {
     if (parent.aborted) this.#forwardAbort();
   }
 
-  /** Settles like `operation`, or rejects once `signal` aborts, which it does after `timeoutMs`. */
-  runWithTimeout<T>(timeoutMs: number, operation: () => Promise<T>): Promise<T> {
+  /** Settles like `operation`, or rejects once `signal` aborts, which it does after `timeoutMs` unless `shouldWait` returns true. */
+  runWithTimeout<T>(timeoutMs: number, operation: () => Promise<T>, shouldWait?: () => boolean): Promise<T> {
     const abortAttempt = () =>
       this.#controller.abort(new DOMException(`No response in ${Math.round(timeoutMs)} ms`, "TimeoutError"));
-    let timer = setTimeout(() => {
-      timer = setTimeout(abortAttempt, INPUT_POLL_MS);
-    }, timeoutMs);
+    const handleTimeout = () => {
+      timer = shouldWait?.() ? setTimeout(handleTimeout, WAIT_POLL_MS) : setTimeout(abortAttempt, INPUT_POLL_MS);
+    };
+    let timer = setTimeout(handleTimeout, timeoutMs);
     let handleAbort: () => void;
     return new Promise<T>((resolve, reject) => {
       handleAbort = () => reject(this.signal.reason as Error);

@@ -123,6 +123,11 @@ paths:
       description: A hint for routing. Every node accepts every command, and forwards it if another node owns the call.
       tags: [calls]
       security: [{token: [commands]}, {token: [trunk]}]
+      parameters:
+        - name: site
+          in: query
+          description: The client's site, which `creation_shards` prefers.
+          schema: {type: string}
       responses:
         '200':
           description: The shards, as this node knows them.

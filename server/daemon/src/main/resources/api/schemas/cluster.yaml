@@ -107,6 +107,7 @@ Health:
   required: [status]
   properties:
     status: {type: string, enum: [alive, ready]}
+    site: {type: string, description: "Present in `/healthz`: the node's site, or empty until it has joined the cluster."}
     degraded:
       description: Present in `/healthz` while the gateway is much slower than the others, so that consumers should leave it.
       type: boolean
@@ -169,6 +170,14 @@ OwnedShards:
       description: True if the node is or recently was much slower than its peers, so that a client should send its requests to other nodes.
       type: boolean
     node_id: {$ref: '#/components/schemas/Name'}
+    creation_shards:
+      description: The shards that the request id of a new call should select. They are online, and in `site` unless that owns too few. Empty while this node is offline.
+      type: array
+      items: {type: integer, minimum: 0}
+    offline_shards:
+      description: The shards that have no owner, as this node sees it.
+      type: array
+      items: {type: integer, minimum: 0}
     owned_shards:
       description: The shard of a call or conference is the number between the first letter of its id and the hyphen.
       type: array

@@ -17,11 +17,13 @@ import io.callswitch.client.model.RequestIds;
 import io.callswitch.client.model.Signal;
 import io.callswitch.client.model.Snapshot;
 import io.callswitch.client.transport.Connector;
+import io.callswitch.client.transport.CreationShards;
 import io.callswitch.client.transport.EndpointGroup;
 import io.callswitch.client.transport.Paths;
 import io.callswitch.client.transport.Requests;
 import io.callswitch.client.transport.RetryPolicy;
 import io.callswitch.client.transport.ShardOwners;
+import io.callswitch.client.transport.SiteLocator;
 import io.netty.channel.EventLoopGroup;
 import io.netty.handler.codec.http.HttpMethod;
 import java.time.Duration;
@@ -31,6 +33,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
@@ -48,6 +51,7 @@ public final class CallswitchClient implements AutoCloseable {
     private final EventLoopGroup eventLoops;
     private final boolean ownsEventLoops;
     private final Requests requests;
+    private final CreationShards creationShards;
     private final ShardOwners owners;
     private final Consumers consumers;
     private final AtomicBoolean closed = new AtomicBoolean();
@@ -58,34 +62,66 @@ public final class CallswitchClient implements AutoCloseable {
             RetryPolicy policy,
             RetryPolicy newCallPolicy,
             CommandTransport commandTransport,
-            boolean ownerRouting) {}
+            boolean ownerRouting,
+            @Nullable String site) {}
 
     CallswitchClient(Settings settings, Connector connector, EventLoopGroup eventLoops, boolean ownsEventLoops) {
         this.settings = settings;
         this.eventLoops = eventLoops;
         this.ownsEventLoops = ownsEventLoops;
         this.requests = new Requests(eventLoops.next(), connector);
-        this.owners = new ShardOwners(requests, settings.nodes(), settings.ownerRouting());
+        this.creationShards = new CreationShards(requests, settings.nodes(), settings.site());
+        this.owners = new ShardOwners(requests, settings.nodes(), creationShards, settings.ownerRouting());
         this.consumers = new Consumers(eventLoops, requests, settings.gateways(), settings.policy());
+        if (settings.site() != null) {
+            SiteLocator.start(
+                    requests,
+                    Stream.concat(settings.nodes().endpoints().stream(), settings.gateways().endpoints().stream())
+                            .toList(),
+                    settings.site());
+        }
     }
 
     public static ClientBuilder builder() {
         return new ClientBuilder();
     }
 
-    /** Starts a call with an {@code originate} or {@code incoming} command. */
+    /** Starts a call with an {@code originate} or {@code incoming} command. If that has no request id, the call goes to an online shard of the client's site. */
     public CompletableFuture<CommandResult> createCall(Command command) {
-        return sendAction(null, "command", createBody(command)).thenApply(CommandResult::new);
+        if (command.toMap().get("request_id") != null) {
+            return sendAction(null, "command", command.toMap(), settings.newCallPolicy())
+                    .thenApply(CommandResult::new);
+        }
+        long deadlineNanos =
+                System.nanoTime() + settings.newCallPolicy().timeout().toNanos();
+        return creationShards
+                .waitForFirstResponse()
+                .thenCompose(ignored -> createWithGeneratedId(command, deadlineNanos))
+                .thenApply(CommandResult::new);
+    }
+
+    /**
+     * Returns a UUIDv7 that puts a new call on an online shard of the client's site, for an application that stores the id first. It
+     * never blocks, so it returns any UUIDv7 until the client has learned the shards, which its first use starts.
+     */
+    public String generateCreationId() {
+        return creationShards.generateId(null);
+    }
+
+    /** Does the same for a call that will join {@code relatedCallId}, such as a consultation. A join within one shard needs one commit less. */
+    public String generateCreationId(String relatedCallId) {
+        return creationShards.generateId(relatedCallId);
     }
 
     /** Sends a command to a call or conference. It takes effect at most once, however often it is retried. */
     public CompletableFuture<CommandResult> sendCommand(String callId, Command command) {
-        return sendAction(callId, "command", createBody(command)).thenApply(CommandResult::new);
+        return sendAction(callId, "command", createBody(command), settings.policy())
+                .thenApply(CommandResult::new);
     }
 
     /** Posts a signal and returns its confirmation once it is saved. */
     public CompletableFuture<JsonNode> sendSignal(String callId, Signal signal) {
-        return sendAction(callId, "signal", signal.toMap());
+        return sendAction(callId, "signal", signal.toMap(), settings.policy());
     }
 
     /** Returns whether a command to {@code callId} would now go straight to the node that last reported owning it. */
@@ -196,8 +232,27 @@ public final class CallswitchClient implements AutoCloseable {
         return requests.sendHttp(group, policy, HttpMethod.valueOf(method), path, body);
     }
 
-    private CompletableFuture<JsonNode> sendAction(@Nullable String callId, String kind, Map<String, Object> body) {
-        return routeAction(callId, kind, body)
+    /**
+     * A second id would create a second call if the first can still take effect. So it replaces only an id that the application has not
+     * seen, and only after {@code REFUSED}, which means that every attempt has ended with no effect.
+     */
+    private CompletableFuture<JsonNode> createWithGeneratedId(Command command, long deadlineNanos) {
+        String requestId = generateCreationId();
+        RetryPolicy policy = settings.newCallPolicy()
+                .withWithdrawal(new RetryPolicy.Withdrawal(
+                        deadlineNanos, failure -> creationShards.checkOffline(requestId, failure)));
+        return sendAction(null, "command", command.withRequestId(requestId).toMap(), policy)
+                .exceptionallyCompose(error -> error.getCause() instanceof CallswitchException failure
+                                && failure.getOutcome() == CallswitchException.Outcome.REFUSED
+                                && deadlineNanos - System.nanoTime() > 0
+                                && creationShards.checkOffline(requestId, null)
+                        ? createWithGeneratedId(command, deadlineNanos)
+                        : CompletableFuture.failedFuture(error));
+    }
+
+    private CompletableFuture<JsonNode> sendAction(
+            @Nullable String callId, String kind, Map<String, Object> body, RetryPolicy policy) {
+        return routeAction(callId, kind, body, policy)
                 .exceptionallyCompose(error -> CompletableFuture.failedFuture(
                         error instanceof CallswitchException failure
                                         && body.get("request_id") instanceof String requestId
@@ -205,11 +260,11 @@ public final class CallswitchClient implements AutoCloseable {
                                 : error));
     }
 
-    private CompletableFuture<JsonNode> routeAction(@Nullable String callId, String kind, Map<String, Object> body) {
+    private CompletableFuture<JsonNode> routeAction(
+            @Nullable String callId, String kind, Map<String, Object> body, RetryPolicy policy) {
         EndpointGroup nodes = callId == null
                 ? owners.routeCreation(String.valueOf(body.get("request_id")))
                 : owners.routeRequest(callId);
-        RetryPolicy policy = callId == null ? settings.newCallPolicy() : settings.policy();
         if (settings.commandTransport() == CommandTransport.WEBSOCKET) {
             byte[] envelope = Json.MAPPER.writeValueAsBytes(
                     callId == null ? Map.of(kind, body) : Map.of("call_id", callId, kind, body));

@@ -33,6 +33,7 @@ public final class ClientBuilder {
     private List<URI> nodeUrls = List.of();
     private List<URI> gatewayUrls = List.of();
     private String token = "";
+    private @Nullable String site;
     private CommandTransport commandTransport = CommandTransport.HTTP;
     private Duration requestTimeout = Duration.ofSeconds(30);
     private Duration failoverTimeout = Duration.ofMillis(400);
@@ -69,6 +70,15 @@ public final class ClientBuilder {
     /** Sets the application's bearer token. */
     public ClientBuilder token(String token) {
         this.token = token;
+        return this;
+    }
+
+    /** Sets the site in which the application runs. The client prefers that site's URLs and shards, and uses others while they fail. */
+    public ClientBuilder site(String site) {
+        if (site.isBlank()) {
+            throw new IllegalArgumentException("site must not be blank");
+        }
+        this.site = site.strip();
         return this;
     }
 
@@ -165,7 +175,8 @@ public final class ClientBuilder {
                 new RetryPolicy(requestTimeout, failoverTimeout, true),
                 new RetryPolicy(requestTimeout, failoverTimeout, true, retryRefusedCalls),
                 commandTransport,
-                Objects.requireNonNullElse(ownerRouting, nodeSelector == null));
+                Objects.requireNonNullElse(ownerRouting, nodeSelector == null),
+                site);
         var connector = new Connector(channelClass, context, token);
         if (eventLoops != null) {
             return new CallswitchClient(settings, connector, eventLoops, /* ownsEventLoops= */ false);

@@ -73,6 +73,10 @@ final class ScriptedNode implements AutoCloseable {
         probeResponse = "{'degraded':true}";
     }
 
+    void reportSite(String site) {
+        probeResponse = "{'site':'" + site + "'}";
+    }
+
     Exchange takeRequest() throws InterruptedException {
         Exchange exchange = exchanges.poll(30, TimeUnit.SECONDS);
         assertThat(exchange).as("the next request to %s", getUrl()).isNotNull();

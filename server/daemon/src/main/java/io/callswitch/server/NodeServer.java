@@ -254,7 +254,8 @@ final class NodeServer implements AutoCloseable {
                                         || controller.isReadyExceptForOutages(node.getFeed() == null
                                                 || node.getFeed().isAvailable())),
                         controller::isRefusingStreams,
-                        () -> controller.getHealth(config.nodeId()) != Health.HEALTHY)
+                        () -> controller.getHealth(config.nodeId()) != Health.HEALTHY,
+                        () -> controller.getSites().getLocalSite())
                 .register(router);
         new MetricsRoute(core, metrics, access.tokens(), config.dataDir()).register(router);
         ApiDocumentRoutes.register(router);

@@ -26,6 +26,8 @@ import org.jspecify.annotations.Nullable;
  */
 @SuppressWarnings("FutureReturnValueIgnored") // Timers are never cancelled, and a probe cannot fail.
 public final class Consumers {
+    private static final Duration SITE_CHECK_INTERVAL = Duration.ofSeconds(5);
+
     private final EventLoopGroup loops;
     private final Requests requests;
     private final EndpointGroup gateways;
@@ -68,6 +70,7 @@ public final class Consumers {
             monitoring = true;
             gateways.endpoints().forEach(gateway -> scheduleLivenessCheck(gateway, System.nanoTime()));
             gateways.endpoints().forEach(this::scheduleDelayCheck);
+            scheduleSiteCheck(policy.hedgeDelay());
         }
         return consumer;
     }
@@ -86,6 +89,28 @@ public final class Consumers {
 
     private boolean isInUse(Endpoint gateway) {
         return running.stream().anyMatch(consumer -> consumer.usesGateway(gateway));
+    }
+
+    private void scheduleSiteCheck(Duration delay) {
+        if (!closed) {
+            requests.getEventLoop().schedule(this::returnToSite, delay.toNanos(), TimeUnit.NANOSECONDS);
+        }
+    }
+
+    /** Moves the streams from remote gateways once one of the client's site takes streams. */
+    private void returnToSite() {
+        scheduleSiteCheck(SITE_CHECK_INTERVAL);
+        List<Endpoint> remoteGateways = gateways.endpoints().stream()
+                .filter(gateway -> gateway.isRemote() && isInUse(gateway))
+                .toList();
+        Endpoint target = gateways.selectEndpoint(null);
+        if (!remoteGateways.isEmpty() && !target.isRemote() && target.isPreferred()) {
+            requests.probeServing(target, policy.hedgeDelay()).thenAccept(serving -> {
+                if (serving) {
+                    remoteGateways.forEach(gateway -> running.forEach(consumer -> consumer.returnFrom(gateway)));
+                }
+            });
+        }
     }
 
     private void scheduleDelayCheck(Endpoint gateway) {

@@ -106,6 +106,10 @@ public final class EventConsumer implements AutoCloseable {
         return streams.stream().anyMatch(stream -> stream.usesGateway(gateway));
     }
 
+    void returnFrom(Endpoint gateway) {
+        streams.forEach(stream -> stream.returnFrom(gateway));
+    }
+
     void failOverFrom(Endpoint gateway) {
         streams.forEach(stream -> stream.failOverFrom(gateway));
     }

@@ -424,11 +424,15 @@ final class ResumingStream implements MessageConnection.Listener {
                 .toList();
         preferredIndex =
                 urls.contains(url) ? urls.indexOf(url) : gateways.endpoints().indexOf(gateway);
+        reconnect("Gateway " + gateway + " moved the stream to " + url);
+    }
+
+    /** Connects to another gateway at once, and counts no failure. */
+    void reconnect(String reason) {
         closeConnection();
         setTimer(0, this::connect);
         sink.onReadComplete();
-        listener.onDisconnected(CallswitchException.createLocal(
-                "unavailable", Outcome.REFUSED, "Gateway " + gateway + " moved the stream to " + url, null));
+        listener.onDisconnected(CallswitchException.createLocal("unavailable", Outcome.REFUSED, reason, null));
     }
 
     private void failPermanently(String code, String detail) {
@@ -454,7 +458,7 @@ final class ResumingStream implements MessageConnection.Listener {
         }
         // With one URL, only the gateway can tell whether that is a load balancer's.
         if (!options.movable() || !gateways.hasSingleUrl()) {
-            query.addParam("movable", Boolean.toString(options.movable()));
+            query.addParam("movable", Boolean.toString(options.movable() && !gateways.isOnlyLocalNode(gateway)));
         }
         if (options.usesCompression()) {
             query.addParam("compression", "zstd");

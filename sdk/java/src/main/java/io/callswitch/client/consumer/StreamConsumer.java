@@ -165,6 +165,15 @@ final class StreamConsumer implements PartitionContext {
         return stream.usesGateway(gateway);
     }
 
+    /** Moves to a gateway of the client's site. {@code gateway} is remote, and has not failed. */
+    void returnFrom(Endpoint gateway) {
+        loop.execute(() -> {
+            if (stream.usesGateway(gateway) && stream.isReady()) {
+                stream.reconnect("The stream returns from " + gateway + " to the client's site");
+            }
+        });
+    }
+
     void failOverFrom(Endpoint gateway) {
         loop.execute(() -> {
             // A gateway that absorbs a reconnect storm is slow to answer a probe, and a failover would only overload

@@ -18,6 +18,7 @@ public final class Endpoint {
     private volatile boolean supportsWebSocket = true;
     private volatile long lastSlowResponseNanos = System.nanoTime();
     private volatile boolean healthy = true;
+    private volatile boolean remote;
     private volatile long degradedUntilNanos = System.nanoTime();
     private volatile long lastProgressNanos = System.nanoTime();
 
@@ -93,7 +94,7 @@ public final class Endpoint {
     }
 
     /** Returns whether the node is healthy, and has not asked clients to use other nodes. */
-    boolean isPreferred() {
+    public boolean isPreferred() {
         return healthy && !isDegraded();
     }
 
@@ -104,6 +105,15 @@ public final class Endpoint {
     /** The mark expires, since a client may learn nothing more of a node that it avoids. */
     public void setDegraded(boolean degraded) {
         degradedUntilNanos = System.nanoTime() + (degraded ? DEGRADED_NANOS : 0);
+    }
+
+    /** Returns whether the client has a site, and the node is not known to be in it. */
+    public boolean isRemote() {
+        return remote;
+    }
+
+    void setRemote(boolean remote) {
+        this.remote = remote;
     }
 
     void setHealthy(boolean healthy) {

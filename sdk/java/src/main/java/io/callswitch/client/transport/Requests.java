@@ -51,6 +51,10 @@ public final class Requests {
         return loop;
     }
 
+    public boolean isClosed() {
+        return closed;
+    }
+
     public Connector getConnector() {
         return connector;
     }
@@ -106,8 +110,17 @@ public final class Requests {
         return healthChecks.probe(endpoint, "/healthz", timeout);
     }
 
+    /** Returns whether {@code endpoint} takes new streams, and says so within {@code timeout}. Call it on the event loop. */
+    public CompletableFuture<Boolean> probeServing(Endpoint endpoint, Duration timeout) {
+        return healthChecks.probe(endpoint, "/servingz", timeout);
+    }
+
     /** Sends {@code GET path} to {@code endpoint} with no retry. After a failure, {@code callback} gets a missing node. */
     public void fetchOnce(Endpoint endpoint, String path, Duration timeout, Consumer<JsonNode> callback) {
+        if (closed) {
+            callback.accept(MissingNode.getInstance());
+            return;
+        }
         runOnLoop(() -> {
             var unused = healthChecks
                     .fetchBody(endpoint, path, timeout)

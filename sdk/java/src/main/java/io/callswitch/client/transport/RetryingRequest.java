@@ -47,7 +47,9 @@ final class RetryingRequest {
         this.group = group;
         this.policy = policy;
         this.sender = sender;
-        this.deadlineNanos = System.nanoTime() + policy.timeout().toNanos();
+        this.deadlineNanos = policy.withdrawal() != null
+                ? policy.withdrawal().deadlineNanos()
+                : System.nanoTime() + policy.timeout().toNanos();
         this.hedgeDelayNanos = policy.hedgeDelay().toNanos();
     }
 
@@ -97,7 +99,18 @@ final class RetryingRequest {
         submitRetry();
     }
 
+    /** A request can be withdrawn only once every attempt has been refused, so it starts no other while it waits for that. */
     private void submitRetry() {
+        if (!outcomeUnknown
+                && policy.withdrawal() != null
+                && policy.withdrawal().condition().test(lastFailure)) {
+            if (attempts.isEmpty() && lastFailure != null) {
+                fail(lastFailure);
+            } else {
+                setTimer(TimeUnit.MILLISECONDS.toNanos(MAX_BACKOFF_MILLIS), this::submitRetry);
+            }
+            return;
+        }
         setTimer(Long.MAX_VALUE, this::handleTimeout);
         context.budget().submitRetry(retry);
     }

@@ -26,8 +26,8 @@ public final class ShardOwners {
     private final Requests requests;
     private final EndpointGroup nodes;
     private final List<Owner> candidates;
-    private final Map<String, Owner> ownersByShard = new ConcurrentHashMap<>();
-    private volatile @Nullable CreationShards creationShards;
+    private final Map<Integer, Owner> ownersByShard = new ConcurrentHashMap<>();
+    private final CreationShards creationShards;
     private long requestCount;
     private long lastRefreshNanos = System.nanoTime() - REFRESH_INTERVAL.toNanos();
 
@@ -35,53 +35,48 @@ public final class ShardOwners {
     private record Owner(Endpoint endpoint, EndpointGroup group) {}
 
     /** Unless it is {@code enabled}, it knows no owner. */
-    public ShardOwners(Requests requests, EndpointGroup nodes, boolean enabled) {
+    public ShardOwners(Requests requests, EndpointGroup nodes, CreationShards creationShards, boolean enabled) {
         this.requests = requests;
         this.nodes = nodes;
+        this.creationShards = creationShards;
         List<Endpoint> endpoints = nodes.endpoints();
         candidates = IntStream.range(0, enabled && !nodes.hasSingleUrl() ? endpoints.size() : 0)
-                .mapToObj(index -> new Owner(endpoints.get(index), new EndpointGroup(endpoints, () -> index)))
+                .mapToObj(index -> new Owner(
+                        endpoints.get(index), new EndpointGroup(endpoints, () -> index, /* selectsOwner= */ true)))
                 .toList();
     }
 
     /** Returns the nodes for one request to {@code callId}. They prefer its owner if that is known and healthy. */
     public EndpointGroup routeRequest(String callId) {
-        return routeToShard(parseShard(callId));
+        return routeToShard(CreationShards.parseShard(callId));
     }
 
     /** Does the same for the command with {@code requestId} that creates a call. */
     public EndpointGroup routeCreation(String requestId) {
-        return routeToShard(predictShard(requestId));
+        return routeToShard(creationShards.predictShard(requestId));
     }
 
     public boolean knowsOwner(String callId) {
-        return findHealthyOwner(parseShard(callId)) != null;
+        return findHealthyOwner(CreationShards.parseShard(callId)) != null;
     }
 
     public boolean knowsOwnerOfNewCall(String requestId) {
-        return findHealthyOwner(predictShard(requestId)) != null;
+        return findHealthyOwner(creationShards.predictShard(requestId)) != null;
     }
 
-    private EndpointGroup routeToShard(String shard) {
+    private EndpointGroup routeToShard(int shard) {
         if (countRequest()) {
             candidates.forEach(owner -> requests.fetchOnce(
-                    owner.endpoint(), "/v1/shards", REFRESH_INTERVAL, response -> replaceShards(owner, response)));
+                    owner.endpoint(),
+                    creationShards.getPath(),
+                    REFRESH_INTERVAL,
+                    response -> replaceShards(owner, response)));
         }
         Owner owner = findHealthyOwner(shard);
         return owner == null ? nodes : owner.group();
     }
 
-    private static String parseShard(String callId) {
-        int shardEnd = callId.indexOf('-');
-        return shardEnd < 1 ? "" : callId.substring(1, shardEnd);
-    }
-
-    private String predictShard(String requestId) {
-        CreationShards shards = creationShards;
-        return shards == null ? "" : Integer.toString(shards.selectShard(requestId));
-    }
-
-    private @Nullable Owner findHealthyOwner(String shard) {
+    private @Nullable Owner findHealthyOwner(int shard) {
         Owner owner = ownersByShard.get(shard);
         return owner != null && owner.endpoint().isHealthy() ? owner : null;
     }
@@ -111,12 +106,9 @@ public final class ShardOwners {
         owner.endpoint()
                 .setDegraded(
                         response.path("degraded").asBoolean(owner.endpoint().isDegraded()));
-        int shardCount = response.path("shard_count").asInt(0);
-        if (shardCount > 0) {
-            creationShards = new CreationShards(response.path("application").asString(""), shardCount);
-        }
-        Set<String> shards = new HashSet<>();
-        response.path("owned_shards").forEach(shard -> shards.add(shard.asString("")));
+        creationShards.handleResponse(response);
+        Set<Integer> shards = new HashSet<>();
+        response.path("owned_shards").forEach(shard -> shards.add(shard.asInt(Integer.MIN_VALUE)));
         shards.forEach(shard -> ownersByShard.put(shard, owner));
         ownersByShard
                 .entrySet()

@@ -4,10 +4,12 @@ import io.callswitch.protocol.ErrorCode;
 import io.callswitch.protocol.Problem;
 import io.callswitch.runtime.Scheduler;
 import io.callswitch.server.http.Exchange;
+import io.callswitch.server.http.Json;
 import io.callswitch.server.http.Router;
 import io.netty.handler.codec.http.HttpMethod;
 import java.nio.charset.StandardCharsets;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 
 /** {@code /healthz}, {@code /readyz} and {@code /servingz}. Each passes through the core thread, so a hung one shows. */
 public final class HealthRoutes {
@@ -18,6 +20,7 @@ public final class HealthRoutes {
     private final BooleanSupplier isReadyExceptForOutages;
     private final BooleanSupplier isRefusingStreams;
     private final BooleanSupplier isSlow;
+    private final Supplier<String> site;
 
     /** The suppliers run on {@code core}. */
     public HealthRoutes(
@@ -25,12 +28,14 @@ public final class HealthRoutes {
             BooleanSupplier isReady,
             BooleanSupplier isReadyExceptForOutages,
             BooleanSupplier isRefusingStreams,
-            BooleanSupplier isSlow) {
+            BooleanSupplier isSlow,
+            Supplier<String> site) {
         this.core = core;
         this.isReady = isReady;
         this.isReadyExceptForOutages = isReadyExceptForOutages;
         this.isRefusingStreams = isRefusingStreams;
         this.isSlow = isSlow;
+        this.site = site;
     }
 
     public void register(Router router) {
@@ -42,7 +47,12 @@ public final class HealthRoutes {
     private void respondLiveness(Exchange exchange) {
         // A gateway recovers as soon as its first streams leave, but the other consumers must still see the flag.
         boolean degraded = isSlow.getAsBoolean() && isRefusingStreams.getAsBoolean();
-        respondJson(exchange, degraded ? "{\"status\":\"alive\",\"degraded\":true}" : "{\"status\":\"alive\"}");
+        exchange.respondJson(200, Json.writeObject(generator -> {
+            generator.writeStringProperty("status", "alive").writeStringProperty("site", site.get());
+            if (degraded) {
+                generator.writeBooleanProperty("degraded", true);
+            }
+        }));
     }
 
     /** {@code /readyz} must succeed on a drained node, because a rolling restart waits for it before the undrain. */
