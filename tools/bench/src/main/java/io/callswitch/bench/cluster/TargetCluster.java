@@ -1,5 +1,6 @@
 package io.callswitch.bench.cluster;
 
+import io.callswitch.bench.workload.Site;
 import io.callswitch.bench.workload.Workload;
 import io.callswitch.client.CallswitchClient;
 import io.callswitch.client.ClientBuilder;
@@ -141,7 +142,8 @@ public final class TargetCluster implements AutoCloseable {
 
     /** Configures a client of {@code site} that runs on {@code clientScheduler}. */
     public ClientBuilder configureClient(EventLoopScheduler clientScheduler, Workload.Retries retries, String site) {
-        return configureClient(clientScheduler, sites.getClusterFile(site))
+        ClientBuilder builder = configureClient(clientScheduler, sites.getClusterFile(site));
+        return (site.equals(Site.UNNAMED) ? builder : builder.site(site))
                 .requestTimeout(Duration.ofMillis(retries.timeoutMs()))
                 .failoverTimeout(Duration.ofMillis(retries.failoverTimeoutMs()));
     }

@@ -40,15 +40,10 @@ final class CheckedCommands {
         this.randomRequestIdFraction = workload.randomRequestIdFraction();
     }
 
-    /** Returns the request id of a new call, which either the application or the SDK chooses. */
+    /** Returns the request id of a new call, which either the application or the SDK chooses. The checker must know it before the request is sent. */
     String generateCreationId() {
         boolean chosenBySdk = randomRequestIdFraction < 1 && random.nextDouble() >= randomRequestIdFraction;
-        return chosenBySdk ? generateSdkCreationId() : RequestIds.generateId();
-    }
-
-    /** Returns the id that {@code client} gives a creation that has none. The checker must know it before the request is sent. */
-    private String generateSdkCreationId() {
-        return RequestIds.generateId();
+        return chosenBySdk ? client.generateCreationId() : RequestIds.generateId();
     }
 
     /** Sends {@code command} to {@code callId}, or creates a call if that is null. */
