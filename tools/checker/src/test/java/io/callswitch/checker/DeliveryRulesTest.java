@@ -10,7 +10,6 @@ class DeliveryRulesTest extends CheckerFixture {
     @ParameterizedTest
     @ValueSource(ints = {2, 4})
     void requiresTheEventsThatWaitedForTheHandlerAtAResumption(int resumedAfterOffset) {
-        ConsumerRecorder consumer = checker.addConsumer("crm", EventFilter.ALL, 0);
         history.deliver(consumer, 1, 2);
         consumer.recordResumption(2, 4);
         history.deliverAfter(consumer, resumedAfterOffset);
