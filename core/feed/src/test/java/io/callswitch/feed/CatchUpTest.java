@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.callswitch.feed.proto.CopyRequest;
 import io.callswitch.feed.proto.FeedMessage;
+import io.callswitch.testkit.LinkConditions;
 import io.callswitch.testkit.MessageInterceptor;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -33,6 +34,10 @@ class CatchUpTest {
         cluster.getMachine("gateway-3").crash();
         cluster.publishRandomActions(4000);
         cluster.simulation.runFor(1_000_000);
+        // On a link faster than the disk, roundTripCount would count the waits for writes, whose times are random.
+        cluster.simulation
+                .getNetwork()
+                .setConditions(LinkConditions.createDefault().withDelay(20_000, 20_000));
         cluster.simulation.getNetwork().addInterceptor(envelope -> {
             if (envelope.message() instanceof FeedMessage message) {
                 recordMessage(envelope.senderId(), message);
