@@ -250,6 +250,9 @@ class RecoveryTest {
     @Test
     @ExpectedFailure(bug = "J11", message = "live calls")
     void keepsAConfirmedCallThatOnlyTheSeedHolds() {
+        // With one voter down, the seed must sync the call's entry before the response.
+        simulation.getMachine("switch-1").crash();
+        simulation.runFor(3 * SECOND);
         MessageInterceptor publicationBlocker = envelope -> !(envelope.message() instanceof PublicationMessage);
         simulation.getNetwork().addInterceptor(publicationBlocker);
         CommandResult call =

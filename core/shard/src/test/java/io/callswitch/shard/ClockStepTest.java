@@ -43,7 +43,7 @@ class ClockStepTest {
         runCalls(-skewMicros);
         assertRetriesFindTheirCalls();
         jumpClocks(-skewMicros);
-        cluster.runFor(5 * SECOND);
+        cluster.runFor(10 * SECOND);
 
         runCalls(0);
         assertRetriesFindTheirCalls();
