@@ -2,6 +2,7 @@ package io.callswitch.delivery;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.callswitch.delivery.page.FeedEvent;
 import io.callswitch.delivery.stream.StreamRequest;
 import io.callswitch.feed.proto.Filter;
 import io.callswitch.protocol.proto.Event;
@@ -125,6 +126,9 @@ class RandomTrafficTest {
         }
 
         private void reconnect() {
+            assertThat(sink.writes.stream().flatMap(List::stream).map(FeedEvent::getOffset))
+                    .as("the lists that the sink has kept")
+                    .isEqualTo(sink.offsets);
             offsets.addAll(sink.offsets);
             position = Math.max(position, sink.position);
             sink.disconnect();

@@ -91,6 +91,8 @@ public final class Selection {
             StreamReader reader = readers.get(index);
             if (reader.getPosition() < lastAddedOffset) {
                 if (hasSent && budget.isSpent()) {
+                    // The sinks keep the list, and more events may be added before the next call.
+                    pendingEvents = new ArrayList<>(pendingEvents);
                     return false;
                 }
                 hasSent = true;
