@@ -164,7 +164,12 @@ public final class Node {
     }
 
     private Gateway createGateway(FeedReplica feedReplica, List<Scheduler> deliverySchedulers) {
-        Gateway created = new Gateway(environment, feedReplica, deliverySchedulers, settings.delivery());
+        Gateway created = new Gateway(
+                environment,
+                feedReplica,
+                deliverySchedulers,
+                settings.delivery(),
+                replication::estimateClusterTimeMicros);
         controller.addChangeListener(() -> created.setDraining(controller.isDraining()));
         created.startBalancer(environment, controller, controller::isRefusingStreams);
         return created;

@@ -2,14 +2,17 @@ package io.callswitch.delivery;
 
 import io.callswitch.feed.EventBatch;
 import io.callswitch.protocol.proto.Event;
+import io.callswitch.protocol.wire.WireMessage;
 import io.callswitch.runtime.LatencyHistogram;
 import io.callswitch.runtime.Metrics;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.ToLongFunction;
 
 /** A gateway's metrics. The delivery loops update them, and the core thread reads them. */
 public final class DeliveryMetrics {
     public final LatencyHistogram feedLatency = new LatencyHistogram();
-    public final LatencyHistogram latency = new LatencyHistogram();
+    private final LatencyHistogram latency = new LatencyHistogram();
+    private final ToLongFunction<String> nodeClocks;
     public final LongAdder openStreams;
     public final LongAdder liveStreams;
     public final LongAdder blockedStreams;
@@ -29,14 +32,15 @@ public final class DeliveryMetrics {
     public final LongAdder cursorConflicts;
     public final LongAdder expiredCursors;
 
-    DeliveryMetrics(Metrics metrics) {
+    DeliveryMetrics(Metrics metrics, ToLongFunction<String> nodeClocks) {
+        this.nodeClocks = nodeClocks;
         metrics.registerHistogram(
                 "feed_commit_latency_seconds",
                 "Time from an event's creation by its owner until this gateway has it from the committed feed.",
                 feedLatency);
         metrics.registerHistogram(
                 "delivery_latency_seconds",
-                "Time from an event's creation by its owner until a delivery loop has sent it to the live streams.",
+                "Time from an event's creation by its owner until a delivery loop has sent it to the streams that were waiting for it.",
                 latency);
         openStreams = createGauge(metrics, "streams", "Open event streams.");
         liveStreams = createGauge(metrics, "live_streams", "Streams that have no backlog.");
@@ -60,11 +64,23 @@ public final class DeliveryMetrics {
         expiredCursors = createCounter(metrics, "expired_cursors", "Streams refused or closed with cursor_expired.");
     }
 
-    /** Times one event for all of {@code page}, so that a gateway with no stream decodes no other. Its index varies, because the first event tends to be the oldest. */
-    public static void recordLatency(LatencyHistogram histogram, EventBatch page, long wallMicros) {
-        int index = Math.floorMod(page.getFirstOffset(), page.getEventCount());
-        long timeMicros = page.wrapEvent(index, Event.TIME_MICROS_FIELD_NUMBER).getLong(Event.TIME_MICROS_FIELD_NUMBER);
-        histogram.recordDuration(wallMicros - timeMicros, page.getEventCount());
+    /** Records that {@code page} has reached this gateway at {@code wallMicros}. */
+    public void recordArrival(EventBatch page, long wallMicros) {
+        feedLatency.recordDuration(
+                wallMicros - sampleEvent(page).getLong(Event.TIME_MICROS_FIELD_NUMBER), page.getEventCount());
+    }
+
+    /** Records that a group has sent {@code page}, by the clock of an event's owner. */
+    public void recordDelivery(EventBatch page) {
+        WireMessage event = sampleEvent(page);
+        long ownerMicros = nodeClocks.applyAsLong(event.getString(Event.OWNER_FIELD_NUMBER));
+        latency.recordDuration(ownerMicros - event.getLong(Event.TIME_MICROS_FIELD_NUMBER), page.getEventCount());
+    }
+
+    /** One event stands for all of {@code page}. Its index varies, because the first event tends to be the oldest. */
+    private static WireMessage sampleEvent(EventBatch page) {
+        return page.wrapEvent(
+                Math.floorMod(page.getFirstOffset(), page.getEventCount()), Event.TIME_MICROS_FIELD_NUMBER);
     }
 
     private static LongAdder createGauge(Metrics metrics, String name, String help) {

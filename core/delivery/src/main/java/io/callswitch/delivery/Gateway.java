@@ -2,6 +2,7 @@ package io.callswitch.delivery;
 
 import io.callswitch.delivery.balance.StreamBalancer;
 import io.callswitch.delivery.fanout.EventDispatcher;
+import io.callswitch.delivery.fanout.FanOut;
 import io.callswitch.delivery.page.RecentPages;
 import io.callswitch.delivery.query.CallQueries;
 import io.callswitch.delivery.stream.StreamRegistry;
@@ -20,12 +21,15 @@ import io.callswitch.runtime.Scheduler;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
 
 /**
  * Serves consumers from the local replica of the feed. The core thread only hands encoded events to the {@link
  * DeliveryLoop}s, which render, match and send them.
  */
 public final class Gateway {
+    private static final int STREAM_TO_LAGGING_RATIO = 10;
+
     private final Scheduler core;
     private final Feed feed;
     private final StreamRegistry registry;
@@ -34,13 +38,21 @@ public final class Gateway {
     private final DeliveryMetrics metrics;
     private volatile boolean warmingUp;
 
-    /** Must be called on the core thread. Each of {@code schedulers} gets one {@link DeliveryLoop}. */
+    /**
+     * Must be called on the core thread. Each of {@code schedulers} gets one {@link DeliveryLoop}.
+     *
+     * @param nodeClocks returns the time that the node with an id would put in an event now, on any thread
+     */
     public Gateway(
-            Environment environment, Feed feed, List<? extends Scheduler> schedulers, DeliverySettings settings) {
+            Environment environment,
+            Feed feed,
+            List<? extends Scheduler> schedulers,
+            DeliverySettings settings,
+            ToLongFunction<String> nodeClocks) {
         this.core = environment.scheduler();
         this.feed = feed;
         registry = new StreamRegistry(core, feed, this::closeStreams, this::drainStreams);
-        metrics = new DeliveryMetrics(environment.metrics());
+        metrics = new DeliveryMetrics(environment.metrics(), nodeClocks);
         var limits = new GatewayLimits();
         var unmatchedRanges = new UnmatchedRangeTable();
         var recentPages = new RecentPages(feed.getEndOffset(), settings.recentBytes());
@@ -87,11 +99,19 @@ public final class Gateway {
         return metrics.openStreams.intValue();
     }
 
-    /** Returns the last offset that every loop with streams has sent to them. Must be called on the core thread. */
+    /**
+     * Returns an offset that is as far behind the end of the feed as this gateway has made its streams fall behind. A few lagging
+     * streams do not count, so that one replay cannot move all the others away. Must be called on the core thread.
+     */
     public long getDeliveredOffset() {
+        long laggingCount = loops.stream()
+                .mapToLong(loop -> loop.getFanOut().getLaggingStreamCount())
+                .sum();
+        boolean countsLaggingStreams = laggingCount * STREAM_TO_LAGGING_RATIO >= getStreamCount();
         long offset = feed.getEndOffset();
         for (DeliveryLoop loop : loops) {
-            offset = Math.min(offset, loop.getFanOut().getSentOffset());
+            FanOut fanOut = loop.getFanOut();
+            offset = Math.min(offset, fanOut.getSentOffset() - (countsLaggingStreams ? fanOut.getLagGrowth() : 0));
         }
         return offset;
     }

@@ -125,6 +125,38 @@ class BacklogTest {
         assertThat(sink.offsets).isEqualTo(listOffsets(1, 2011));
     }
 
+    @Test
+    void reportsTheGrowthOfABacklogButNotItsLength() {
+        node = new TestGateway(1, DeliverySettings.createSmall());
+        node.publishEvents("sales", 5000);
+        node.feed.readsStalled = true;
+        startStream(SALES, 0);
+        node.runBriefly();
+        assertThat(node.gateway.getDeliveredOffset()).isEqualTo(5000);
+
+        node.publishEvents("sales", 100);
+        assertThat(node.gateway.getDeliveredOffset()).isEqualTo(5000);
+
+        IntStream.range(0, 10).forEach(_ -> startStream(SALES, 5100));
+        node.runBriefly();
+        assertThat(node.gateway.getDeliveredOffset())
+                .as("with one stream in eleven behind")
+                .isEqualTo(5100);
+    }
+
+    @Test
+    void timesOnlyTheEventsForWhichALaggingStreamHasWaited() {
+        node = new TestGateway(1, DeliverySettings.createSmall());
+        node.publishEvents("sales", 5000);
+        RecordingSink sink = startStream(SALES, 0);
+        node.runUntil(() -> sink.position > 0);
+
+        node.publishEvents("sales", 100);
+
+        assertThat(sink.position).isEqualTo(5100);
+        assertThat(node.getMetric("latency_seconds_count")).isEqualTo(100);
+    }
+
     private static void assertEachHasItsEvents(List<RecordingSink> sinks, int eventsPerAgent) {
         for (int agent = 0; agent < AGENT_COUNT; agent++) {
             assertThat(sinks.get(agent).offsets)

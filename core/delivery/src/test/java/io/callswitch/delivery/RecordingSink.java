@@ -34,6 +34,7 @@ final class RecordingSink implements StreamSink {
     long position;
 
     long bufferedBytes;
+    boolean direct = true;
     String suggestedUrl;
     Problem refusal;
     Problem closingProblem;
@@ -135,6 +136,11 @@ final class RecordingSink implements StreamSink {
         assertThat(scannedOffset).isGreaterThanOrEqualTo(position);
         position = scannedOffset;
         heartbeats.add(new Heartbeat(scannedOffset, offsets.size()));
+    }
+
+    @Override
+    public boolean isDirect(String gatewayUrl) {
+        return direct;
     }
 
     @Override

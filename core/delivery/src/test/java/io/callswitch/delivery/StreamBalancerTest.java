@@ -29,6 +29,7 @@ class StreamBalancerTest implements ClusterView {
     private final Map<String, Health> healthByNodeId = new HashMap<>();
     private final List<Runnable> listeners = new ArrayList<>();
     private int reconnectCount;
+    private boolean usesLoadBalancer;
 
     /** A consumer that reconnects to the suggested gateway or the next one, unless it knows only one. */
     private final class Client {
@@ -47,15 +48,23 @@ class StreamBalancerTest implements ClusterView {
             if (sink.hasEnded()) {
                 reconnectCount++;
                 int nextIndex = sink.suggestedUrl == null ? gatewayIndex + 1 : NODE_IDS.indexOf(sink.suggestedUrl);
+                nextIndex = usesLoadBalancer ? reconnectCount : nextIndex;
                 gatewayIndex = failsOver ? nextIndex % NODE_IDS.size() : gatewayIndex;
                 connect(sink.position);
             }
+        }
+
+        void moveTo(int index) {
+            sink.disconnect();
+            gatewayIndex = index;
+            connect(0);
         }
 
         private void connect(long afterOffset) {
             var request = new StreamRequest(new StreamRequest.Ephemeral(filter), OptionalLong.of(afterOffset));
             sink = gateways.get(gatewayIndex).startStream(request, Long.MAX_VALUE);
             sink.position = afterOffset;
+            sink.direct = !usesLoadBalancer;
         }
     }
 
@@ -82,6 +91,25 @@ class StreamBalancerTest implements ClusterView {
         // At most two thirds of the cost move, and no client moves twice.
         assertThat(gateways.getFirst().getMetric("stream_cost")).isGreaterThanOrEqualTo(costs.getAverage());
         assertThat(clients).filteredOn(client -> client.gatewayIndex != 0).hasSize(reconnectCount);
+        reconnectCount = 0;
+        runSeconds(15);
+        assertThat(reconnectCount).isZero();
+    }
+
+    @Test
+    void fillsAnEmptyGatewayThroughALoadBalancer() {
+        usesLoadBalancer = true;
+        addClients(/* failsOver= */ true);
+        for (int index = 0; index < clients.size(); index += 2) {
+            clients.get(index).moveTo(1);
+        }
+        runSeconds(20);
+
+        double totalCost = gateways.stream()
+                .mapToDouble(node -> node.getMetric("stream_cost"))
+                .sum();
+        assertThat(gateways.getLast().getMetric("stream_cost")).isGreaterThan(0.8 * totalCost / NODE_IDS.size());
+        runSeconds(15);
         reconnectCount = 0;
         runSeconds(15);
         assertThat(reconnectCount).isZero();

@@ -54,8 +54,12 @@ final class TestGateway {
         environment = machine.start(Function.identity());
         process = machine.getProcess();
         feed = new InMemoryFeed(environment.scheduler());
-        gateway =
-                new Gateway(environment, feed, List.of(process.createScheduler(), process.createScheduler()), settings);
+        gateway = new Gateway(
+                environment,
+                feed,
+                List.of(process.createScheduler(), process.createScheduler()),
+                settings,
+                _ -> environment.scheduler().getWallMicros());
     }
 
     TestGateway() {

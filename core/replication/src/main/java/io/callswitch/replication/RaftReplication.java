@@ -107,6 +107,11 @@ public final class RaftReplication implements Replication {
     }
 
     @Override
+    public long estimateClusterTimeMicros(String nodeId) {
+        return exchange.getClock().estimateWallMicros(nodeId);
+    }
+
+    @Override
     public GroupRecovery getRecovery() {
         return recovery;
     }

@@ -57,5 +57,8 @@ public interface Replication {
     /** Returns the time since the Unix epoch. It is right while a majority of the reachable nodes' wall clocks are. */
     long getClusterTimeMicros();
 
+    /** Estimates what {@link #getClusterTimeMicros} returns on {@code nodeId} now, to measure a latency with no skew. Thread-safe. */
+    long estimateClusterTimeMicros(String nodeId);
+
     GroupRecovery getRecovery();
 }

@@ -60,6 +60,22 @@ class ClusterClockTest {
         assertClusterErrorThroughout(1_000, errorSeconds);
     }
 
+    @ParameterizedTest
+    @ValueSource(longs = {80, -80, 300_000})
+    void estimatesTheTimeThatEachNodeUses(long errorMillis) {
+        List<String> nodeIds = startNodes(3);
+        scenario.cluster.getMachine("a").jumpWallClock(errorMillis * MILLISECOND);
+        scenario.simulation.runFor(10 * SECOND);
+
+        for (String observerId : nodeIds) {
+            for (String nodeId : nodeIds) {
+                assertThat(scenario.getReplication(observerId).estimateClusterTimeMicros(nodeId))
+                        .as("the time of %s at %s", nodeId, observerId)
+                        .isCloseTo(scenario.getReplication(nodeId).getClusterTimeMicros(), within(5 * MILLISECOND));
+            }
+        }
+    }
+
     private List<String> startNodes(int nodeCount) {
         List<String> nodeIds = List.of("a", "b", "c", "d", "e").subList(0, nodeCount);
         scenario = new Scenario(1, nodeIds);

@@ -18,8 +18,13 @@ final class Baselines {
 
     private Baselines() {}
 
-    /** Uses upper medians, so that only a minority can be slow. {@code utilization} is that of the node's own busiest thread. */
-    static long estimateDelayMicros(double utilization, List<HealthProbe> neighbors) {
+    /**
+     * Uses upper medians, so that only a minority can be slow.
+     *
+     * @param utilization that of the node's own busiest thread
+     * @param ofStreams whether the delay is that of streams. Every gateway handles the whole feed, and makes fewer writes when it is short of time, so a busy one still has room.
+     */
+    static long estimateDelayMicros(double utilization, boolean ofStreams, List<HealthProbe> neighbors) {
         // A neighbor whose work has moved is fast because it is idle.
         List<HealthProbe> working =
                 neighbors.stream().filter(probe -> !probe.getAvoidsWork()).toList();
@@ -33,7 +38,7 @@ final class Baselines {
         }
         // A queue forms only near saturation, so neighbors with no delay may have little less load than this node.
         double neighborUtilization = getUpperMedian(references, HealthProbe::getMaxUtilization);
-        if (neighborUtilization >= SATURATED_UTILIZATION) {
+        if (neighborUtilization >= SATURATED_UTILIZATION && !ofStreams) {
             return Long.MAX_VALUE;
         }
         return neighborUtilization >= BUSY_UTILIZATION ? Math.max(delayMicros, BUSY_DELAY_MICROS) : delayMicros;

@@ -65,6 +65,11 @@ public final class HealthMonitor {
                     Math.max(deliveryMicros - DELIVERY_LAG_ALLOWANCE_MICROS, feedMicros - FEED_LAG_ALLOWANCE_MICROS));
         }
 
+        /** Returns whether streams have the longest delay. */
+        boolean areMostlyOfStreams() {
+            return getMaxMicros() > getRequestMicros();
+        }
+
         /** Leaves out the feed's lag, which another node may cause, and which must not make that one look normal. */
         long getOwnMicros() {
             return Math.max(getRequestMicros(), deliveryMicros);
@@ -244,6 +249,7 @@ public final class HealthMonitor {
         Health previous = getHealth();
         long baselineMicros = Baselines.estimateDelayMicros(
                 getMaxUtilization(),
+                delays.areMostlyOfStreams(),
                 neighbors.values().stream()
                         .map(neighbor -> neighbor.isMeasured() ? neighbor.getLatestProbe() : Baselines.UNREACHABLE)
                         .toList());

@@ -26,6 +26,19 @@ class BaselinesTest {
     }
 
     @Test
+    void gatewayWhoseStreamsWaitIsSlowBesideBusyNeighborsWhoseStreamsDoNot() {
+        HealthProbe busy = createProbe(0.9f).build();
+        HealthProbe late = busy.toBuilder().setPeakDelayMicros(800_000).build();
+
+        assertThat(judgeNode(1_000, 1, /* ofStreams= */ true, List.of(busy, busy)))
+                .isEqualTo(Health.DEGRADED);
+        assertThat(judgeNode(200, 1, /* ofStreams= */ true, List.of(busy, busy)))
+                .isEqualTo(Health.HEALTHY);
+        assertThat(judgeNode(1_000, 1, /* ofStreams= */ true, List.of(late, late)))
+                .isEqualTo(Health.HEALTHY);
+    }
+
+    @Test
     void neighborWhoseWorkHasMovedIsTheReferenceOnlyIfThereIsNoOther() {
         HealthProbe idle = createProbe(0).setAvoidsWork(true).build();
         assertThat(judgeNode(
@@ -39,9 +52,18 @@ class BaselinesTest {
     }
 
     private static Health judgeNode(long delayMillis, double utilization, List<HealthProbe> neighbors) {
+        return judgeNode(delayMillis, utilization, /* ofStreams= */ false, neighbors);
+    }
+
+    private static Health judgeNode(
+            long delayMillis, double utilization, boolean ofStreams, List<HealthProbe> neighbors) {
         var tracker = new HealthTracker();
         for (long nowMicros = 0; nowMicros < 1_000_000; nowMicros += 100_000) {
-            tracker.addSample(1_000 * delayMillis, Baselines.estimateDelayMicros(utilization, neighbors), 1, nowMicros);
+            tracker.addSample(
+                    1_000 * delayMillis,
+                    Baselines.estimateDelayMicros(utilization, ofStreams, neighbors),
+                    1,
+                    nowMicros);
         }
         return tracker.getHealth();
     }

@@ -6,6 +6,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 
 /** Chooses the streams that one gateway gives to the others. Gateways that plan from the same costs do not overfill a target. */
@@ -19,6 +20,7 @@ final class MovePlanner {
 
     private MovePlanner() {}
 
+    /** {@code cost} is what the target is expected to gain. */
     record Move<S>(S stream, long cost, String targetId) {}
 
     /** Returns how far {@code localCost} is above the mean of all gateways, or 0 if that is tolerable. */
@@ -27,9 +29,16 @@ final class MovePlanner {
         return localCost - mean > Math.max(MIN_EXCESS_COST, TOLERANCE * mean) ? localCost - mean : 0;
     }
 
-    /** Takes {@code movableStreams} in order, as far as they fit. */
+    /**
+     * Takes {@code movableStreams} in order, as far as they fit. A load balancer sends a stream that is not direct to any gateway,
+     * so that only a part of those reach one with little load, and more must be closed.
+     */
     static <S> List<Move<S>> planMoves(
-            long localCost, Map<String, Long> costsByTargetId, List<S> movableStreams, ToLongFunction<S> cost) {
+            long localCost,
+            Map<String, Long> costsByTargetId,
+            List<S> movableStreams,
+            ToLongFunction<S> cost,
+            Predicate<S> isDirect) {
         double mean = computeMean(localCost, costsByTargetId);
         double excess = computeExcess(localCost, costsByTargetId);
         double totalDeficit = costsByTargetId.values().stream()
@@ -42,14 +51,24 @@ final class MovePlanner {
                 allowances.put(targetId, room * excess / totalDeficit);
             }
         });
+        long lightCount = costsByTargetId.values().stream()
+                .filter(targetCost -> targetCost < (1 - TOLERANCE) * mean)
+                .count();
+        double arrivingFraction = (double) Math.max(1, lightCount) / (costsByTargetId.size() + 1);
+        // A larger stream would only make its target the busiest gateway.
+        long maxStreamCost = localCost - Collections.min(costsByTargetId.values()) - (long) (TOLERANCE * mean);
         List<Move<S>> moves = new ArrayList<>();
-        movableStreams.forEach(stream -> allowances.entrySet().stream()
-                .max(Map.Entry.comparingByValue())
-                .filter(target -> target.getValue() >= cost.applyAsLong(stream))
-                .ifPresent(target -> {
-                    target.setValue(target.getValue() - cost.applyAsLong(stream));
-                    moves.add(new Move<>(stream, cost.applyAsLong(stream), target.getKey()));
-                }));
+        for (S stream : movableStreams) {
+            long streamCost = cost.applyAsLong(stream);
+            long gain = isDirect.test(stream) ? streamCost : (long) Math.ceil(arrivingFraction * (double) streamCost);
+            allowances.entrySet().stream()
+                    .max(Map.Entry.comparingByValue())
+                    .filter(target -> target.getValue() >= gain && streamCost <= maxStreamCost)
+                    .ifPresent(target -> {
+                        target.setValue(target.getValue() - gain);
+                        moves.add(new Move<>(stream, gain, target.getKey()));
+                    });
+        }
         return moves.isEmpty()
                 ? planLargeMove(localCost - TOLERANCE * mean, costsByTargetId, movableStreams, cost)
                 : moves;

@@ -19,6 +19,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
@@ -59,8 +60,10 @@ public final class StreamBalancer {
     private boolean evacuating;
     private int waitTicks = MIN_WAIT_TICKS;
     private int imbalancedTicks;
-    /** The cost above which the previous round has failed, because its consumers came back. */
-    private long expectedCost = Long.MAX_VALUE;
+    /** The targets of the previous round, which has failed if their total cost is below {@code expectedTargetCost}. */
+    private Set<String> previousTargetIds = Set.of();
+
+    private long expectedTargetCost;
 
     private long moveCount;
 
@@ -124,7 +127,7 @@ public final class StreamBalancer {
         if (MovePlanner.computeExcess(cost, targetCosts) == 0) {
             imbalancedTicks = 0;
             waitTicks = MIN_WAIT_TICKS;
-            expectedCost = Long.MAX_VALUE;
+            expectedTargetCost = 0;
         } else if (pendingMoves.isEmpty() && ++imbalancedTicks >= waitTicks) {
             startRound(cost, targetCosts);
         }
@@ -172,13 +175,28 @@ public final class StreamBalancer {
                 .collect(Collectors.toCollection(ArrayList::new));
         // A random sample also balances what the costs omit, such as memory and the size of the next reconnect storm.
         Collections.shuffle(candidates, core.getRandom());
-        pendingMoves.addAll(MovePlanner.planMoves(cost, targetCosts, candidates, StreamMover.Candidate::cost));
+        pendingMoves.addAll(MovePlanner.planMoves(
+                cost,
+                targetCosts,
+                candidates,
+                StreamMover.Candidate::cost,
+                candidate -> candidate.stream().getSink().isDirect(localUrl)));
         imbalancedTicks = 0;
-        waitTicks = cost > expectedCost ? Math.min(4 * waitTicks, MAX_WAIT_TICKS) : MIN_WAIT_TICKS;
-        expectedCost = pendingMoves.isEmpty()
-                ? Long.MAX_VALUE
-                : cost - pendingMoves.stream().mapToLong(MovePlanner.Move::cost).sum() / 4;
+        // This gateway's own cost shows nothing, because a load balancer also sends it the streams that the others
+        // close.
+        boolean failed = sumTargetCosts(targetCosts) < expectedTargetCost;
+        waitTicks = failed ? Math.min(4 * waitTicks, MAX_WAIT_TICKS) : MIN_WAIT_TICKS;
+        previousTargetIds =
+                pendingMoves.stream().map(MovePlanner.Move::targetId).collect(Collectors.toSet());
+        expectedTargetCost = sumTargetCosts(targetCosts)
+                + pendingMoves.stream().mapToLong(MovePlanner.Move::cost).sum() / 4;
         moveNextStream();
+    }
+
+    private long sumTargetCosts(Map<String, Long> targetCosts) {
+        return previousTargetIds.stream()
+                .mapToLong(nodeId -> targetCosts.getOrDefault(nodeId, 0L))
+                .sum();
     }
 
     private void moveNextStream() {

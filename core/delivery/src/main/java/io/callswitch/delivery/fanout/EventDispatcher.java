@@ -85,11 +85,7 @@ public final class EventDispatcher implements FeedListener {
         }
 
         EventBatch batch = EventBatch.concatenateBatches(batches.getFirst().getFirstOffset(), batches);
-        DeliveryMetrics.recordLatency(metrics.feedLatency, batch, core.getWallMicros());
-        if (metrics.openStreams.sum() == 0) {
-            // No loop wakes for this page, so its delivery ends here.
-            DeliveryMetrics.recordLatency(metrics.latency, batch, core.getWallMicros());
-        }
+        metrics.recordArrival(batch, core.getWallMicros());
 
         batches.clear();
         byteCount = 0;

@@ -1,6 +1,5 @@
 package io.callswitch.delivery.fanout;
 
-import io.callswitch.delivery.DeliveryMetrics;
 import io.callswitch.delivery.LoopContext;
 import io.callswitch.delivery.page.EventPage;
 import io.callswitch.delivery.page.RecentPages;
@@ -31,7 +30,7 @@ public final class FanOut {
     /** While the live group is behind, it gets this many times as much time as all the others. */
     private static final int LIVE_PRIORITY_RATIO = 4;
 
-    private static final int BUSY_READER_COUNT = 24;
+    private static final int BUSY_STREAM_COUNT = 24;
     private static final long BUSY_DURATION_MICROS = 100_000;
 
     private final LoopContext context;
@@ -54,11 +53,14 @@ public final class FanOut {
     private long fanOutEndOffset;
 
     private long previousTotalBytes;
+    private long previousLiveOffset;
 
     /** Whether commits wake the loop. */
     private volatile boolean active;
 
     private volatile long sentOffset;
+    private volatile int laggingStreamCount;
+    private volatile long lagGrowth;
     private volatile long busyUntilMicros = Long.MIN_VALUE;
 
     public FanOut(LoopContext context, RecentPages recentPages) {
@@ -75,7 +77,12 @@ public final class FanOut {
                 failGroups(afterOffset, problem);
             }
         });
-        liveGroup = new ReaderGroup(context, recentPages.getEndOffset(), /* live= */ true, /* application= */ "");
+        liveGroup = new ReaderGroup(
+                context,
+                recentPages.getEndOffset(),
+                /* live= */ true,
+                /* application= */ "",
+                /* timedAfterOffset= */ 0);
         laggingGroups = new LaggingGroups(context, liveGroup, loader);
         runTask = new CycleEndTask(context.scheduler(), this::runCycle);
     }
@@ -90,7 +97,17 @@ public final class FanOut {
         return active ? sentOffset : recentPages.getEndOffset();
     }
 
-    /** Returns whether a recent cycle ended with many lagging readers. Thread-safe. */
+    /** Returns the number of streams that are behind, and wait only for this loop. Thread-safe. */
+    public int getLaggingStreamCount() {
+        return laggingStreamCount;
+    }
+
+    /** Returns the number of events by which the feed has outgrown all that the lagging groups have read, so that none can have gained on it. Thread-safe. */
+    public long getLagGrowth() {
+        return lagGrowth;
+    }
+
+    /** Returns whether a recent cycle ended with many lagging streams. Thread-safe. */
     public boolean isBusy() {
         return context.scheduler().getMonotonicMicros() < busyUntilMicros;
     }
@@ -177,13 +194,22 @@ public final class FanOut {
         scanners.resumeReading();
         addPendingReaders();
         boolean laggingGroupsReady = !laggingGroups.isEmpty() && laggingGroups.serveGroups(allowanceMicros);
-        if (!laggingGroups.isEmpty() && laggingGroups.countReaders() >= BUSY_READER_COUNT) {
-            busyUntilMicros = context.scheduler().getMonotonicMicros() + BUSY_DURATION_MICROS;
-        }
+        measureLaggingGroups();
         active = hasStreams || !liveGroup.isEmpty() || !laggingGroups.isEmpty() || !pendingJoins.isEmpty();
         running = false;
         if (liveGroupReady || laggingGroupsReady || !pendingJoins.isEmpty()) {
             submitRun();
+        }
+    }
+
+    private void measureLaggingGroups() {
+        long newEventCount = laggingStreamCount == 0 ? 0 : liveGroup.getOffset() - previousLiveOffset;
+        previousLiveOffset = liveGroup.getOffset();
+        long growth = lagGrowth + newEventCount - laggingGroups.takeProgress();
+        laggingStreamCount = laggingGroups.countStreams();
+        lagGrowth = laggingStreamCount == 0 ? 0 : Math.max(0, growth);
+        if (laggingStreamCount >= BUSY_STREAM_COUNT) {
+            busyUntilMicros = context.scheduler().getMonotonicMicros() + BUSY_DURATION_MICROS;
         }
     }
 
@@ -207,8 +233,6 @@ public final class FanOut {
         if (!pages.isEmpty()) {
             scanners.scanLivePages(pages);
             liveGroup.matchPages(pages, budget);
-            // Runs after the sinks' own end-of-cycle tasks, which write to the sockets.
-            context.scheduler().runAfterFlush(() -> pages.forEach(this::recordLatency));
         }
         if (liveGroup.getOffset() < fanOutEndOffset) {
             liveGroup.sendDueEvents(budget);
@@ -241,10 +265,5 @@ public final class FanOut {
             skipToEnd();
         }
         requestRun();
-    }
-
-    private void recordLatency(EventPage page) {
-        DeliveryMetrics.recordLatency(
-                context.metrics().latency, page.getBatch(), context.scheduler().getWallMicros());
     }
 }

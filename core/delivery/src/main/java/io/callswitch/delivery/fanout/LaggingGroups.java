@@ -32,6 +32,7 @@ final class LaggingGroups {
             new Policy(this::findNearestGroup, new PageLoader.Lane(/* readsAhead= */ true)),
             new Policy(this::findSweepingGroup, new PageLoader.Lane(/* readsAhead= */ true)),
             new Policy(this::findGroupInTurn, turnLane));
+    private long passedEventCount;
     private int policyIndex;
 
     /** The group whose turn lasts until it has made a step, and has used any pages that were read for the turn. */
@@ -52,8 +53,19 @@ final class LaggingGroups {
         return groups.isEmpty();
     }
 
-    int countReaders() {
-        return groups.stream().mapToInt(ReaderGroup::countReaders).sum();
+    int countStreams() {
+        int count = 0;
+        for (int index = 0; index < groups.size(); index++) {
+            count += groups.get(index).getStreamCount();
+        }
+        return count;
+    }
+
+    /** Returns the number of events that the groups have passed since the previous call, together. */
+    long takeProgress() {
+        long eventCount = passedEventCount;
+        passedEventCount = 0;
+        return eventCount;
     }
 
     /** Returns the group for a reader at {@code position}, which is below the offset of the live group. */
@@ -65,7 +77,7 @@ final class LaggingGroups {
                         <= context.settings().stepBytes() / STEP_BYTES_PER_NEARBY_EVENT) {
             return groups.get(index - 1);
         }
-        var group = new ReaderGroup(context, position, /* live= */ false, application);
+        var group = new ReaderGroup(context, position, /* live= */ false, application, liveGroup.getOffset());
         groups.add(index, group);
         turns.addLast(application, group);
         return group;
@@ -84,7 +96,9 @@ final class LaggingGroups {
             Policy policy = policies.get(policyIndex);
             var budget = new WorkBudget(context.settings().turnMicros());
             ReaderGroup group = policy.selector().get();
+            long previousOffset = group.getOffset();
             serveGroup(group, policy.lane(), budget);
+            passedEventCount += group.getOffset() - previousOffset;
             if (budget.getUsedMicros() > 0 && hasFinishedTurn(group, policy.lane())) {
                 groupInTurn = null;
             }

@@ -4,6 +4,7 @@ import io.callswitch.delivery.DeliverySettings;
 import io.callswitch.delivery.LoopContext;
 import io.callswitch.delivery.page.EventPage;
 import io.callswitch.delivery.stream.StreamReader;
+import io.callswitch.feed.EventBatch;
 import io.callswitch.protocol.Problem;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -35,6 +36,7 @@ final class ReaderGroup {
     private final LoopContext context;
     private final boolean live;
     private final String application;
+    private final long timedAfterOffset;
     private final Map<RenderingKey, Selection> selections = new LinkedHashMap<>();
     private final SelectionIndex index;
     private final List<PageScanner> scanners = new ArrayList<>(0);
@@ -47,6 +49,9 @@ final class ReaderGroup {
 
     /** The pages of the latest step, while unfiltered streams have yet to send their encodings. */
     private List<EventPage> encodedPages = List.of();
+
+    /** The pages whose latency is recorded once no event is pending. */
+    private List<EventBatch> untimedPages = new ArrayList<>();
 
     private long offset;
     private int streamCount;
@@ -62,12 +67,14 @@ final class ReaderGroup {
      *
      * @param live whether this is a loop's group at the end, into which all others merge
      * @param application the application in whose turns the group reads
+     * @param timedAfterOffset the end of the feed when the group began to wait. The age of an earlier event is no delay of this gateway.
      */
-    ReaderGroup(LoopContext context, long offset, boolean live, String application) {
+    ReaderGroup(LoopContext context, long offset, boolean live, String application, long timedAfterOffset) {
         this.context = context;
         this.offset = offset;
         this.live = live;
         this.application = application;
+        this.timedAfterOffset = timedAfterOffset;
         index = new SelectionIndex(context);
     }
 
@@ -157,6 +164,11 @@ final class ReaderGroup {
         index.matchPages(pages, collectingSelections::add, budget);
         offset = pages.getLast().getLastOffset();
         encodedPages = index.areWorthEncoding(pages) ? pages : List.of();
+        for (EventPage page : pages) {
+            if (streamCount > 0 && page.getFirstOffset() > timedAfterOffset) {
+                untimedPages.add(page.getBatch());
+            }
+        }
         collectedBytes += byteCount;
         DeliverySettings settings = context.settings();
         long maxCollectedBytes = Math.min(
@@ -175,6 +187,9 @@ final class ReaderGroup {
             dueSelections.remove();
         }
         encodedPages = List.of();
+        if (collectingSelections.isEmpty()) {
+            recordLatency();
+        }
         return true;
     }
 
@@ -186,6 +201,7 @@ final class ReaderGroup {
 
     /** Moves readers to {@code target}, whose offset is at most this group's, until none is left or {@code budget} is spent. */
     void moveReaders(ReaderGroup target, WorkBudget budget) {
+        recordLatency();
         scanners.forEach(target::addScanner);
         budget.chargeMicros(scanners.size());
         scanners.clear();
@@ -226,6 +242,14 @@ final class ReaderGroup {
             } else {
                 scanner.onReadFailed(problem);
             }
+        }
+    }
+
+    private void recordLatency() {
+        if (!untimedPages.isEmpty()) {
+            List<EventBatch> pages = untimedPages;
+            untimedPages = new ArrayList<>();
+            context.scheduler().runAfterFlush(() -> pages.forEach(context.metrics()::recordDelivery));
         }
     }
 

@@ -57,6 +57,11 @@ public interface StreamSink {
         return true;
     }
 
+    /** Returns whether the consumer used this gateway's own {@code gatewayUrl}, and so can follow a suggestion. The core thread calls it. */
+    default boolean isDirect(String gatewayUrl) {
+        return true;
+    }
+
     /** Makes {@link #closeWithProblem} name the gateway to which the consumer should connect. */
     default void suggestGateway(String url) {}
 

@@ -12,9 +12,11 @@ class MovePlannerTest {
     void movesLargeStreamOnlyIfThatLowersTheHighestCost() {
         Map<String, Long> targets = Map.of("b", 300_000L, "c", 280_000L, "d", 320_000L);
 
-        assertThat(MovePlanner.planMoves(750_000, targets, Collections.nCopies(3, 250_000L), Long::longValue))
+        assertThat(MovePlanner.planMoves(
+                        750_000, targets, Collections.nCopies(3, 250_000L), Long::longValue, _ -> true))
                 .containsExactly(new MovePlanner.Move<>(250_000L, 250_000, "c"));
-        assertThat(MovePlanner.planMoves(500_000, targets, Collections.nCopies(2, 250_000L), Long::longValue))
+        assertThat(MovePlanner.planMoves(
+                        500_000, targets, Collections.nCopies(2, 250_000L), Long::longValue, _ -> true))
                 .isEmpty();
     }
 

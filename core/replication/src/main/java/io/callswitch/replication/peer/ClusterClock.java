@@ -3,6 +3,8 @@ package io.callswitch.replication.peer;
 import io.callswitch.replication.proto.Heartbeat;
 import io.callswitch.runtime.Scheduler;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Map;
+import java.util.stream.Collectors;
 
 /**
  * A wall clock that a minority of wrong clocks cannot move: the local one while it is near the median of all nodes'.
@@ -27,6 +29,9 @@ public final class ClusterClock {
     /** The median wall clock minus the local monotonic clock. */
     private volatile long medianOffsetMicros;
 
+    /** The same for the time that each peer uses. */
+    private volatile Map<String, Long> offsetsByPeerId = Map.of();
+
     /** The local wall clock minus the local monotonic clock, after its latest step. */
     private long stepOffsetMicros;
 
@@ -46,6 +51,12 @@ public final class ClusterClock {
         long localMicros = scheduler.getWallMicros();
         long medianMicros = getMedianMicros();
         return Math.abs(localMicros - medianMicros) <= TOLERANCE_MICROS ? localMicros : medianMicros;
+    }
+
+    /** Estimates the result of {@link #getWallMicros} on {@code nodeId}. Any thread may call this. */
+    public long estimateWallMicros(String nodeId) {
+        Long offsetMicros = offsetsByPeerId.get(nodeId);
+        return offsetMicros == null ? getWallMicros() : scheduler.getMonotonicMicros() + offsetMicros;
     }
 
     double getSkewSeconds() {
@@ -81,6 +92,18 @@ public final class ClusterClock {
     void onTick() {
         tickCount++;
         updateMedian();
+        if (tickCount % WINDOW_TICKS == 0) {
+            offsetsByPeerId = peers.getPeers().stream()
+                    .filter(peer -> peer.hasRecentHeartbeat)
+                    .collect(Collectors.toMap(Peer::getNodeId, this::estimatePeerOffset));
+        }
+    }
+
+    private long estimatePeerOffset(Peer peer) {
+        long offsetMicros = Math.max(peer.clockSamples.offsetMicros, peer.clockSamples.previousOffsetMicros);
+        return Math.abs(offsetMicros - medianOffsetMicros) <= TOLERANCE_MICROS
+                ? offsetMicros + peer.roundTrip.getMicros() / 2
+                : medianOffsetMicros;
     }
 
     /** Of two middle values it takes the earlier, because a late expiry is harmless and an early one is not. */

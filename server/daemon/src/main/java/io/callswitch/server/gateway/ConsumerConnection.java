@@ -208,11 +208,16 @@ final class ConsumerConnection implements StreamSink, StreamListener {
         getFlushedConnection().close();
     }
 
-    /** A client that addresses this gateway by another name probably uses a load balancer. */
     @Override
     public boolean isMovable(String gatewayUrl) {
         String movable = exchange.getQueryParameter("movable");
-        return movable == null ? !gatewayUrl.endsWith('/' + exchange.getHeader("Host")) : movable.equals("true");
+        return movable == null ? !isDirect(gatewayUrl) : movable.equals("true");
+    }
+
+    /** A client that addresses this gateway by another name probably uses a load balancer. */
+    @Override
+    public boolean isDirect(String gatewayUrl) {
+        return gatewayUrl.endsWith('/' + exchange.getHeader("Host"));
     }
 
     @Override
