@@ -31,6 +31,11 @@ public final class CallQueries {
     /** The objects that refer to the encoded state of one call. */
     private static final int CALL_OVERHEAD_BYTES = 96;
 
+    private static final int MAX_RUNNING_QUERIES = 4;
+
+    /** One agent has few calls, and all such queries that are waiting share one replay of the latest events. */
+    private static final int MAX_RUNNING_AGENT_QUERIES = 128;
+
     private final Scheduler core;
     private final Feed feed;
     private final DeliverySettings settings;
@@ -38,9 +43,11 @@ public final class CallQueries {
 
     // Separate, so that a journal does not wait for snapshots of all calls.
     private final QueryQueue<Snapshot> snapshotQueue;
+    private final QueryQueue<Snapshot> agentSnapshotQueue;
     private final QueryQueue<Journal> journalQueue;
     private final QueryQueue<SubscriptionPage> listQueue;
     private final Worker snapshotWorker;
+    private final Worker agentSnapshotWorker;
     private final Worker journalWorker;
 
     /** The oldest of the {@code callCount} live calls that match a filter after the event at {@code offset}. */
@@ -55,15 +62,18 @@ public final class CallQueries {
         this.settings = settings;
         this.metrics = metrics;
         snapshotQueue = createQueue("snapshot", Snapshot::byteCount);
+        agentSnapshotQueue = new QueryQueue<>(
+                "agent snapshot", MAX_RUNNING_AGENT_QUERIES, core, feed, settings, metrics, Snapshot::byteCount);
         journalQueue = createQueue("journal", CallQueries::countBytes);
         listQueue = createQueue("subscription list", SubscriptionPage::byteCount);
         snapshotWorker = core.createWorker("snapshot-query");
+        agentSnapshotWorker = core.createWorker("snapshot-query");
         journalWorker = core.createWorker("journal-query");
     }
 
     /** Returns a queue for one kind of query, with its own limits. {@code sizeFunction} estimates a result's memory. */
     public <T> QueryQueue<T> createQueue(String name, ToLongFunction<T> sizeFunction) {
-        return new QueryQueue<>(name, core, feed, settings, metrics, sizeFunction);
+        return new QueryQueue<>(name, MAX_RUNNING_QUERIES, core, feed, settings, metrics, sizeFunction);
     }
 
     public void readSnapshot(
@@ -72,12 +82,15 @@ public final class CallQueries {
             CallSearch search,
             long maxCalls,
             Consumer<Result<Lease<Snapshot>>> callback) {
-        snapshotQueue.submitQuery(
+        boolean ofOneAgent = filter.getAgentIdsCount() == 1;
+        QueryQueue<Snapshot> queue = ofOneAgent ? agentSnapshotQueue : snapshotQueue;
+        Worker worker = ofOneAgent ? agentSnapshotWorker : snapshotWorker;
+        queue.submitQuery(
                 application,
                 List.of(filter, search, maxCalls),
                 onRead -> feed.readLiveCalls(
                         filter,
-                        stored -> snapshotWorker.submit(
+                        stored -> worker.submit(
                                 () -> stored.map(candidates -> createSnapshot(
                                         candidates.offset(), filterCalls(candidates, filter, search), maxCalls)),
                                 onRead)),

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * that its clients have not yet received are within its part of the memory budget. Its equal queries share one result.
  */
 public final class QueryQueue<T> {
-    static final int MAX_RUNNING_QUERIES = 4;
+
     public static final long WAIT_TIMEOUT_MICROS = 15_000_000;
 
     /** An application may always hold this fraction of the budget, even after another's one result has exceeded it. */
@@ -35,7 +35,7 @@ public final class QueryQueue<T> {
     private final DeliveryMetrics metrics;
     private final ToLongFunction<T> sizeFunction;
     private final SharedBudget<String> budget = new SharedBudget<>();
-    private final ConcurrencyLimiter limiter = new ConcurrencyLimiter(MAX_RUNNING_QUERIES, this::hasCapacity);
+    private final ConcurrencyLimiter limiter;
     private final Map<String, Integer> pendingCountsByApplication = new HashMap<>();
 
     /** The latest query of each key that is waiting, running or leased. */
@@ -45,6 +45,7 @@ public final class QueryQueue<T> {
 
     QueryQueue(
             String name,
+            int maxRunningCount,
             Scheduler core,
             Feed feed,
             DeliverySettings settings,
@@ -56,6 +57,7 @@ public final class QueryQueue<T> {
         this.settings = settings;
         this.metrics = metrics;
         this.sizeFunction = sizeFunction;
+        limiter = new ConcurrencyLimiter(maxRunningCount, this::hasCapacity);
     }
 
     /**

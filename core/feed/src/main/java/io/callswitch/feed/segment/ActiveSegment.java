@@ -164,6 +164,7 @@ final class ActiveSegment implements Segment {
                 .addAllBlockFirstOffsets(blockFirstOffsets)
                 .addAllBlockPositions(blockPositions);
         long[] entries = callIndex.copySortedEntries();
+        summary.addAllCallFilterWords(CallFilter.createWords(entries));
         for (int start = 0; start < entries.length; start += INDEX_PAGE_ENTRIES) {
             var page = IndexPage.newBuilder();
             for (int index = start; index < Math.min(start + INDEX_PAGE_ENTRIES, entries.length); index++) {

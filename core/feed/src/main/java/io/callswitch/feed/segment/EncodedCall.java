@@ -10,10 +10,13 @@ import io.callswitch.calls.WireCall;
 import io.callswitch.calls.WireEvent;
 import io.callswitch.feed.codec.CallKeys;
 import io.callswitch.feed.proto.StoredCalls;
+import io.callswitch.protocol.proto.CallState;
 import io.callswitch.protocol.proto.Event;
+import io.callswitch.protocol.proto.Leg;
 import io.callswitch.protocol.wire.ResizableBytes;
 import io.callswitch.protocol.wire.Wire;
 import io.callswitch.protocol.wire.WireMessage;
+import java.util.function.IntConsumer;
 
 /**
  * One live call. Its state stays encoded and is overwritten in place, because the garbage collector would copy each new
@@ -23,6 +26,9 @@ final class EncodedCall {
     private static final int SPARE_BYTES = 64;
     private static final int HASH_MULTIPLIER = 0x9E3779B9;
     private static final int BIT_INDEX_BITS = 6;
+    private static final int[] NO_HASHES = {};
+    private static final int[] STATE_KEY_FIELDS = {CallState.QUEUE_FIELD_NUMBER};
+    private static final int[] LEG_KEY_FIELDS = {Leg.AGENT_ID_FIELD_NUMBER};
     private static final int[] KEY_FIELDS = {
         Event.INTERACTION_ID_FIELD_NUMBER, Event.AGENT_IDS_FIELD_NUMBER, Event.QUEUE_FIELD_NUMBER
     };
@@ -44,6 +50,9 @@ final class EncodedCall {
 
     /** A Bloom filter of every agent id, queue and interaction id that the call has had. */
     private long keyBits;
+
+    /** The ascending hashes under which an {@link AgentQueueIndex} holds this call. */
+    int[] indexedHashes = NO_HASHES;
 
     /** Whether a {@link LiveCall} refers to the buffer, which must then not change. */
     private boolean shared;
@@ -90,22 +99,39 @@ final class EncodedCall {
         if (!event.matchesAscii(Event.OWNER_FIELD_NUMBER, owner)) {
             owner = event.getString(Event.OWNER_FIELD_NUMBER);
         }
-        keyBits |= collectKeyBits(event);
+        visitKeyHashes(event, KEY_FIELDS, hash -> keyBits |= selectKeyBits(hash));
+    }
+
+    /** Visits the hashes of the call's current queue and agent ids. */
+    void visitStateKeyHashes(IntConsumer visitor) {
+        var state = new WireMessage(buffer, 0, size, WireCall.LAST_FIELD);
+        visitKeyHashes(state, STATE_KEY_FIELDS, visitor);
+        state.listMessages(CallState.LEGS_FIELD_NUMBER, Leg.AGENT_ID_FIELD_NUMBER)
+                .forEach(leg -> visitKeyHashes(leg, LEG_KEY_FIELDS, visitor));
     }
 
     static long selectKeyBits(String key) {
+        return selectKeyBits(hashKey(key));
+    }
+
+    static int hashKey(String key) {
         byte[] encoded = key.getBytes(UTF_8);
-        return selectKeyBits(encoded, 0, encoded.length);
+        return hashKey(encoded, 0, encoded.length);
     }
 
     /** Part of the file format. */
-    private static long selectKeyBits(byte[] array, int start, int end) {
+    private static int hashKey(byte[] array, int start, int end) {
         int hash = 0;
         for (int index = start; index < end; index++) {
             hash = (hash + array[index]) * HASH_MULTIPLIER;
         }
-        hash >>>= Integer.SIZE - 2 * BIT_INDEX_BITS;
-        return (1L << (hash >>> BIT_INDEX_BITS)) | (1L << (hash & (Long.SIZE - 1)));
+        return hash;
+    }
+
+    /** Part of the file format. */
+    private static long selectKeyBits(int keyHash) {
+        int bitIndexes = keyHash >>> (Integer.SIZE - 2 * BIT_INDEX_BITS);
+        return (1L << (bitIndexes >>> BIT_INDEX_BITS)) | (1L << (bitIndexes & (Long.SIZE - 1)));
     }
 
     /** Returns false only if the call has none of the keys whose {@link #selectKeyBits} are {@code candidates}. */
@@ -145,15 +171,15 @@ final class EncodedCall {
         state.copyTo(buffer, 0);
     }
 
-    private static long collectKeyBits(WireMessage event) {
-        byte[] array = event.getArray();
-        long bits = 0;
-        for (int field : KEY_FIELDS) {
-            int end = event.getEndOffset(field);
-            for (int offset = end - event.getFieldBytes(field); offset < end; offset = Wire.skipField(array, offset)) {
-                bits |= selectKeyBits(array, Wire.skipHeader(array, offset), Wire.skipField(array, offset));
+    static void visitKeyHashes(WireMessage message, int[] fields, IntConsumer visitor) {
+        byte[] array = message.getArray();
+        for (int field : fields) {
+            int end = message.getEndOffset(field);
+            for (int offset = end - message.getFieldBytes(field);
+                    offset < end;
+                    offset = Wire.skipField(array, offset)) {
+                visitor.accept(hashKey(array, Wire.skipHeader(array, offset), Wire.skipField(array, offset)));
             }
         }
-        return bits;
     }
 }

@@ -2,6 +2,7 @@ package io.callswitch.feed.segment;
 
 import io.callswitch.calls.LiveCall;
 import io.callswitch.feed.Descendants;
+import io.callswitch.feed.codec.CallKeys;
 import io.callswitch.feed.proto.Filter;
 import io.callswitch.feed.proto.SegmentRecord;
 import io.callswitch.feed.proto.StoredCalls;
@@ -14,6 +15,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The live calls after a prefix of the feed. Different threads may apply the events of different partitions at the same time. */
 final class EncodedCalls {
@@ -26,6 +28,9 @@ final class EncodedCalls {
                     Long2ObjectLinkedOpenHashMap<EncodedCall>::new)
             .limit(Projection.PARTITION_COUNT)
             .toList();
+
+    /** One for each partition, from the first query by agent or queue on. A replay for a checkpoint needs none. */
+    private List<AgentQueueIndex> indexes = List.of();
 
     private long nextRestoredOrder = Long.MIN_VALUE;
 
@@ -46,7 +51,7 @@ final class EncodedCalls {
     }
 
     void removeCall(long callKey) {
-        partitions.get(selectPartition(callKey)).remove(callKey);
+        removeFromIndex(callKey, partitions.get(selectPartition(callKey)).remove(callKey));
     }
 
     /** Applies the event at {@code offset}, which does not close its call. */
@@ -55,12 +60,16 @@ final class EncodedCalls {
         EncodedCall call = callsByKey.get(callKey);
         // A resynchronization has sequence 0.
         if (event.getLong(Event.SEQUENCE_FIELD_NUMBER) <= 1) {
+            removeFromIndex(callKey, call);
             call = new EncodedCall(callKey, call == null ? offset : call.getCreationOrder());
             callsByKey.put(callKey, call);
         }
         // A call is unknown after its first event only if that event was lost on every replica.
         if (call != null) {
             call.applyEvent(event);
+            if (!indexes.isEmpty()) {
+                indexes.get(selectPartition(callKey)).updateCall(call, event);
+            }
         }
     }
 
@@ -69,13 +78,15 @@ final class EncodedCalls {
         long[] agentBits = selectKeyBits(filter.getAgentIdsList());
         long[] queueBits = selectKeyBits(filter.getQueuesList());
         long[] interactionBits = selectKeyBits(filter.getInteractionIdsList());
-        return listCalls(call -> (agentBits.length == 0 || call.mayHaveKey(agentBits))
-                        && (queueBits.length == 0 || call.mayHaveKey(queueBits))
-                        && (filter.getCallIdsCount() == 0
-                                || descendants.ofCallIds().contains(call.getCallId()))
-                        && (interactionBits.length == 0
-                                || call.mayHaveKey(interactionBits)
-                                || descendants.ofInteractionIds().contains(call.getCallId())))
+        return listCalls(
+                        findIndexedCalls(filter, descendants),
+                        call -> (agentBits.length == 0 || call.mayHaveKey(agentBits))
+                                && (queueBits.length == 0 || call.mayHaveKey(queueBits))
+                                && (filter.getCallIdsCount() == 0
+                                        || descendants.ofCallIds().contains(call.getCallId()))
+                                && (interactionBits.length == 0
+                                        || call.mayHaveKey(interactionBits)
+                                        || descendants.ofInteractionIds().contains(call.getCallId())))
                 .stream()
                 .map(EncodedCall::captureCall)
                 .toList();
@@ -85,7 +96,7 @@ final class EncodedCalls {
     void writeCalls(SegmentFile file) {
         var stored = StoredCalls.newBuilder();
         int recordBytes = 0;
-        for (EncodedCall liveCall : listCalls(_ -> true)) {
+        for (EncodedCall liveCall : listCalls(streamAllCalls(), _ -> true)) {
             StoredCalls.Call.Builder call = liveCall.toStoredCall();
             stored.addCalls(call);
             recordBytes += call.getState().size();
@@ -108,11 +119,42 @@ final class EncodedCalls {
         });
     }
 
-    /** Returns the calls that pass {@code callFilter}, oldest first. */
-    private List<EncodedCall> listCalls(Predicate<EncodedCall> callFilter) {
-        return partitions.stream()
-                .flatMap(partition -> partition.values().stream())
-                .filter(callFilter)
+    /** Uses the most selective field of {@code filter} that has an index. */
+    private Stream<EncodedCall> findIndexedCalls(Filter filter, Descendants descendants) {
+        if (filter.getCallIdsCount() > 0) {
+            return descendants.ofCallIds().stream()
+                    .filter(CallKeys::hasCallKey)
+                    .map(CallKeys::toCallKey)
+                    .flatMap(callKey -> Stream.ofNullable(
+                            partitions.get(selectPartition(callKey)).get((long) callKey)));
+        }
+        List<String> keys = filter.getAgentIdsCount() > 0 ? filter.getAgentIdsList() : filter.getQueuesList();
+        if (keys.isEmpty()) {
+            return streamAllCalls();
+        }
+        if (indexes.isEmpty()) {
+            indexes = partitions.stream()
+                    .map(partition -> new AgentQueueIndex(partition.values()))
+                    .toList();
+        }
+        return keys.stream()
+                .flatMap(key -> indexes.stream().flatMap(index -> index.findCalls(key).stream()))
+                .distinct();
+    }
+
+    private Stream<EncodedCall> streamAllCalls() {
+        return partitions.stream().flatMap(partition -> partition.values().stream());
+    }
+
+    private void removeFromIndex(long callKey, @Nullable EncodedCall call) {
+        if (call != null && !indexes.isEmpty()) {
+            indexes.get(selectPartition(callKey)).removeCall(call);
+        }
+    }
+
+    /** Returns those of {@code calls} that pass {@code callFilter}, oldest first. */
+    private static List<EncodedCall> listCalls(Stream<EncodedCall> calls, Predicate<EncodedCall> callFilter) {
+        return calls.filter(callFilter)
                 .sorted(Comparator.comparingLong(EncodedCall::getStartMicros)
                         .thenComparingLong(EncodedCall::getCreationOrder))
                 .toList();

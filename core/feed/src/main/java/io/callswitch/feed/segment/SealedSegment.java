@@ -8,6 +8,7 @@ import io.callswitch.feed.proto.LineageState;
 import io.callswitch.feed.proto.SegmentRecord;
 import io.callswitch.feed.proto.SegmentSummary;
 import it.unimi.dsi.fastutil.ints.IntAVLTreeSet;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.ints.IntSortedSet;
 import java.util.Collection;
@@ -80,8 +81,17 @@ final class SealedSegment implements Segment {
     @Override
     public IntSortedSet findBlocks(Collection<String> callIds, int firstBlockNumber) {
         IntSortedSet blockNumbers = new IntAVLTreeSet();
-        try (SegmentFile file = directory.openSegment(firstOffset)) {
-            callIds.forEach(callId -> collectBlocks(file, EventHeader.hashCallId(callId), blockNumbers));
+        var hashes = new IntArrayList(0);
+        for (String callId : callIds) {
+            int hash = EventHeader.hashCallId(callId);
+            if (CallFilter.mayContainCall(summary, hash)) {
+                hashes.add(hash);
+            }
+        }
+        if (!hashes.isEmpty()) {
+            try (SegmentFile file = directory.openSegment(firstOffset)) {
+                hashes.forEach(hash -> collectBlocks(file, hash, blockNumbers));
+            }
         }
         return blockNumbers.tailSet(firstBlockNumber);
     }

@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class LiveCallsReader {
     private static final long TICK_MICROS = 500_000;
-    private static final int MAX_WAITING_QUERIES = 1024;
+    private static final int MAX_WAITING_QUERIES = 8192;
     private static final int BLOCKS_PER_STEP = 16;
     private static final int MAX_BLOCKS_PER_PARALLEL_CHUNK = 128;
 

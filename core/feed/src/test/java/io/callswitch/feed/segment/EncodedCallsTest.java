@@ -22,6 +22,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class EncodedCallsTest {
@@ -64,6 +65,26 @@ class EncodedCallsTest {
                     assertThat(calls.findCandidates(filter.build(), NO_DESCENDANTS))
                             .contains(call)
                             .hasSizeLessThan(CALL_COUNT / 4);
+                }
+            }
+        }
+    }
+
+    @Test
+    void keepsItsIndexOfAgentsAndQueuesCurrent() {
+        for (int iteration = 0; iteration < 40; iteration++) {
+            applyRandomEvents(200);
+            List<LiveCall> calls = expected.copyCalls();
+            for (LiveCall call : calls) {
+                CallState state = call.decodeState();
+                var filters = Calls.getAgentIds(state).stream()
+                        .map(agentId -> Filter.newBuilder().addAgentIds(agentId));
+                for (Filter.Builder filter : Stream.concat(
+                                filters, Stream.of(Filter.newBuilder().addQueues(state.getQueue())))
+                        .toList()) {
+                    assertThat(actual.findCandidates(filter.build(), NO_DESCENDANTS))
+                            .containsOnlyOnce(call)
+                            .isSubsetOf(calls);
                 }
             }
         }

@@ -5,10 +5,11 @@ import io.callswitch.runtime.DiskFile;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
 
-/** Records the highest number of files that are open at once on a disk. */
+/** Counts the files that are opened on a disk. */
 final class OpenFileCounter {
     private int openCount;
     private int maxOpenCount;
+    private int totalOpenCount;
 
     Disk wrapDisk(Disk disk) {
         return createProxy(Disk.class, disk);
@@ -18,11 +19,16 @@ final class OpenFileCounter {
         return maxOpenCount;
     }
 
+    int getTotalOpenCount() {
+        return totalOpenCount;
+    }
+
     private <T> T createProxy(Class<T> type, T delegate) {
         InvocationHandler handler = (_, method, arguments) -> {
             Object result = method.invoke(delegate, arguments);
             if (result instanceof DiskFile file) {
                 openCount++;
+                totalOpenCount++;
                 maxOpenCount = Math.max(maxOpenCount, openCount);
                 return createProxy(DiskFile.class, file);
             }

@@ -433,6 +433,25 @@ class SegmentLogTest {
     }
 
     @Test
+    void opensFewSegmentsForTheJournalOfAnOldCall() {
+        var counter = new OpenFileCounter();
+        var log = new SegmentLog(counter.wrapDisk(disk), SETTINGS, /* servesSnapshots= */ true);
+        String callId = script.createCall(0);
+        script.endCall(callId);
+        while (listSegmentFiles().size() < 200) {
+            for (int index = 0; index < 500; index++) {
+                script.endCall(script.createCall(0));
+            }
+            appendScript(log);
+        }
+        int previousOpenCount = counter.getTotalOpenCount();
+
+        assertThat(new CallEventSearch(log, 0).readJournal(callId, 0, 10).entries())
+                .hasSize(2);
+        assertThat(counter.getTotalOpenCount() - previousOpenCount).isLessThan(15);
+    }
+
+    @Test
     void skipsACheckpointThatTheLastReplayHasPassed() {
         SegmentLog log = openLog();
         appendUntilCheckpointDue(log);
