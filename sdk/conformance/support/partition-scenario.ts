@@ -5,14 +5,14 @@ import { waitUntil } from "@callswitch/testing";
 import type { CheckedChannels } from "./checked-channels.js";
 import type { CheckedHttp } from "./checked-http.js";
 
-/** Joins calls of two partitions, and then moves one partition to a second instance. */
+/** Joins calls of two partitions, and then moves one partition to a second instance. Then joins two more, with client barriers. */
 export async function runPartitionScenario(http: CheckedHttp, channels: CheckedChannels): Promise<void> {
   const parameters = { name: "partitioned" };
-  const connectInstance = (instance_id: string) =>
+  const connectInstance = (instance_id: string, headers = {}) =>
     Promise.all(
       [0, 1].map((partition) =>
         channels.openWebSocket("streamSubscription", {
-          parameters: { ...parameters, partition, instance_id, standby: true, balance: true },
+          parameters: { ...parameters, ...headers, partition, instance_id, standby: true, balance: true },
         }),
       ),
     );
@@ -55,5 +55,18 @@ export async function runPartitionScenario(http: CheckedHttp, channels: CheckedC
   );
   released.connection.close();
   await standbys[streams.indexOf(released)]!.waitForMessage({ type: "ready" });
+  await http.sendRequest("deleteSubscription", { parameters });
+
+  await http.sendRequest("createSubscription", { parameters, body: { partitions: 2 } });
+  const [target, source] = await connectInstance("parallel", { "Callswitch-Barriers": "client" });
+  const other_call_id = await createCall(1);
+  const { call_id } = await http.sendRequest<{ call_id: string }>("sendCommand", {
+    parameters: { call_id: await createCall(0) },
+    body: { request_id: randomUUID(), type: "bridge", other_call_id },
+  });
+  await target!.waitForMessage({ call_id });
+  assert.deepEqual(target!.serverMessages.findLast(({ type }) => type === "barriers")?.call_ids, [call_id]);
+  const request = await source!.waitForMessage<api.AckRequestMessage>({ type: "ack_request" });
+  assert.deepEqual(request.call_ids, [other_call_id]);
   await http.sendRequest("deleteSubscription", { parameters });
 }

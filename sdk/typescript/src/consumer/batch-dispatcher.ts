@@ -29,7 +29,11 @@ export class BatchDispatcher implements Dispatcher {
     while (this.#running && this.#pending.length >= 2 * this.maxSize) await this.#running;
   }
 
-  flushThrough(offset: number): void {
+  onAckRequested(throughOffset: number): void {
+    this.#flushThrough(throughOffset);
+  }
+
+  #flushThrough(offset: number): void {
     this.#flushOffset = Math.max(this.#flushOffset, offset);
     this.#startBatch();
   }
@@ -47,7 +51,7 @@ export class BatchDispatcher implements Dispatcher {
     const [first] = this.#pending;
     if (!first || this.#running || this.lease.isStopped) return;
     if (this.maxDelayMs > 0 && this.#pending.length < this.maxSize && first.offset > this.#flushOffset) {
-      this.#flushTimer ??= setTimeout(() => this.flushThrough(first.offset), this.maxDelayMs);
+      this.#flushTimer ??= setTimeout(() => this.#flushThrough(first.offset), this.maxDelayMs);
       return;
     }
     clearTimeout(this.#flushTimer);

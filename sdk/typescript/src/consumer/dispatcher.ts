@@ -26,8 +26,12 @@ export interface Dispatcher {
   findDrainOffset?(): number;
   /** Adds events in offset order, and resolves when the dispatcher can take more. */
   addEvents(events: CallEvent[]): Promise<void>;
-  /** Stops waiting for a fuller batch, for the events up to `offset`. */
-  flushThrough?(offset: number): void;
+  /** Reports that another partition waits for events up to `throughOffset`, among them the last ones of `callIds`. */
+  onAckRequested?(throughOffset: number, callIds: string[]): void;
+  /** Replaces the calls whose events must not start. The list says nothing about the events after `completeOffset` that wait already. */
+  setBarriers?(callIds: Set<string>, completeOffset: number): void;
+  /** Returns the part of `getHandledSequences` for which other partitions wait. */
+  getAwaitedSequences?(): Map<string, number>;
   /** Returns each call's last handled sequence, for the handled events above `firstPendingOffset`. */
   getHandledSequences(): Map<string, number>;
   /** Resolves when no handler is running. Call it only after `addEvents` has resolved. */

@@ -17,7 +17,8 @@ interface Task {
   index: number;
   orderingKeys: Set<string>;
   dependents: Task[];
-  predecessorCount: number;
+  /** The unhandled predecessors, and one more while the event's call is at a barrier. */
+  conditionCount: number;
 }
 
 /** Interactions and legs, unlike call ids, still order a call before its successors if a filter omits the join or split. */
@@ -33,6 +34,10 @@ function getOrderingKeys(event: CallEvent): Set<string> {
 /**
  * Handles unrelated calls concurrently. An event waits for every earlier event with which it shares an ordering key. Only unhandled
  * events stay in memory, so a slow handler call delays nothing but the events that wait for it. The cursor stays before it.
+ *
+ * An event of a call that the gateway lists as at a barrier is pending like any other, so no acknowledged or processed offset passes it. The
+ * message that clears the barrier follows in the stream, so reading never pauses while no handler runs. Every pending event then
+ * follows a listed one, and the gateway limits how much it sends after that.
  */
 export class ParallelDispatcher implements Dispatcher {
   /** The unhandled events, in offset order. */
@@ -42,6 +47,9 @@ export class ParallelDispatcher implements Dispatcher {
   readonly #unblockedTasks: Task[] = [];
   readonly #lastTaskByKey = new Map<string, Task>();
   readonly #handledCalls = new HandledCalls();
+  readonly #tasksByBarrierCall = new Map<string, Task[]>();
+  #barrierCallIds = new Set<string>();
+  #barrierTaskCount = 0;
   #addedCount = 0;
   #highestHandledOffset = 0;
   #runningCount = 0;
@@ -73,7 +81,29 @@ export class ParallelDispatcher implements Dispatcher {
   }
 
   get #isFull(): boolean {
-    return this.#pendingTasks.size >= MAX_PENDING_COUNT || this.#handledCalls.callCount >= MAX_HANDLED_CALL_COUNT;
+    return (
+      this.#pendingTasks.size - this.#barrierTaskCount >= MAX_PENDING_COUNT ||
+      this.#handledCalls.callCount >= MAX_HANDLED_CALL_COUNT
+    );
+  }
+
+  setBarriers(callIds: Set<string>, completeOffset: number): void {
+    this.#barrierCallIds = callIds;
+    for (const [callId, tasks] of this.#tasksByBarrierCall) {
+      if (callIds.has(callId) || tasks[0]!.event.offset > completeOffset) continue;
+      this.#tasksByBarrierCall.delete(callId);
+      this.#barrierTaskCount -= tasks.length;
+      tasks.forEach(this.#removeCondition);
+    }
+    this.#startReadyTasks();
+  }
+
+  onAckRequested(throughOffset: number, callIds: string[]): void {
+    this.#handledCalls.addAwaitedCalls(callIds, throughOffset);
+  }
+
+  getAwaitedSequences(): Map<string, number> {
+    return this.#handledCalls.getAwaitedSequencesAfter(this.firstPendingOffset ?? Infinity);
   }
 
   findDrainOffset(): number {
@@ -98,18 +128,25 @@ export class ParallelDispatcher implements Dispatcher {
       index: this.#addedCount++,
       orderingKeys: getOrderingKeys(event),
       dependents: [],
-      predecessorCount: 0,
+      conditionCount: 0,
     };
     for (const key of task.orderingKeys) {
       const predecessor = this.#lastTaskByKey.get(key);
       this.#lastTaskByKey.set(key, task);
       if (predecessor) {
         predecessor.dependents.push(task);
-        task.predecessorCount++;
+        task.conditionCount++;
       }
     }
     this.#pendingTasks.add(task);
-    if (task.predecessorCount === 0) this.#newTasks.push(task);
+    if (this.#barrierCallIds.has(event.call_id)) {
+      const tasks = this.#tasksByBarrierCall.get(event.call_id) ?? [];
+      this.#tasksByBarrierCall.set(event.call_id, tasks);
+      tasks.push(task);
+      this.#barrierTaskCount++;
+      task.conditionCount++;
+    }
+    if (task.conditionCount === 0) this.#newTasks.push(task);
   }
 
   #startReadyTasks(): void {
@@ -147,10 +184,12 @@ export class ParallelDispatcher implements Dispatcher {
     for (const key of task.orderingKeys) {
       if (this.#lastTaskByKey.get(key) === task) this.#lastTaskByKey.delete(key);
     }
-    for (const dependent of task.dependents) {
-      if (--dependent.predecessorCount === 0) this.#unblockedTasks.push(dependent);
-    }
+    task.dependents.forEach(this.#removeCondition);
   }
+
+  readonly #removeCondition = (task: Task): void => {
+    if (--task.conditionCount === 0) this.#unblockedTasks.push(task);
+  };
 
   async #waitUntil(condition: () => boolean): Promise<void> {
     while (!condition()) await new Promise<void>((resolve) => (this.#notifyProgress = resolve));

@@ -2,7 +2,7 @@ import { CallswitchError, convertFailure } from "../errors.js";
 import type { CallEvent, ControlMessage } from "../generated/schemas.js";
 import { parseJson } from "../json.js";
 import { type Endpoints, SHORT_ATTEMPT_COUNT, SHORT_ATTEMPT_TIMEOUT_MS } from "../transport/endpoints.js";
-import { fetchResponse } from "../transport/http.js";
+import { fetchResponse, IS_NODE } from "../transport/http.js";
 import { appendQuery } from "../transport/paths.js";
 import { openEventStream, openWebSocketStream, type StreamReader } from "../transport/stream-readers.js";
 import { AttemptController, getBackoffMs, waitForDelay } from "../transport/timers.js";
@@ -52,7 +52,9 @@ export interface StreamSink {
   onConnected(connection: Connection, requestTimeMs: number): void;
   /** Called at the end of every attempt, including those that `onDisconnected` does not report. */
   onConnectionEnded(): void;
-  onAckRequested(throughOffset: number): void;
+  onAckRequested(throughOffset: number, callIds: string[]): void;
+  /** Present if the sink can delay the calls that are at a barrier, which the gateway then sends without waiting. */
+  onBarriers?: (callIds: Set<string>, completeOffset: number) => void;
   onReleaseRequested(): void;
   onDisconnected(error: CallswitchError): void;
 }
@@ -220,7 +222,10 @@ export class ResumingStream {
       });
     // After a failed upgrade, the same request by HTTP gets the gateway's error.
     const reader = this.source.usesWebSocket ? await openWebSocketStream(createAttemptUrl(), signal) : undefined;
-    return reader ?? openEventStream(createAttemptUrl(), this.source.headers, signal);
+    const headers = { ...this.source.headers };
+    // The CORS policy of 0.3.0 does not allow this header.
+    if (IS_NODE && this.sink.onBarriers && partition !== undefined) headers["callswitch-barriers"] = "client";
+    return reader ?? openEventStream(createAttemptUrl(), headers, signal);
   }
 
   async #handleMessages(url: string, messages: string[]): Promise<void> {
@@ -252,7 +257,9 @@ export class ResumingStream {
         this.sink.onStandby();
       } else if (message.type === "ack_request") {
         offset = Math.max(offset ?? 0, message.through_offset);
-        this.sink.onAckRequested(message.through_offset);
+        this.sink.onAckRequested(message.through_offset, message.call_ids ?? []);
+      } else if (message.type === "barriers") {
+        this.sink.onBarriers?.(new Set(message.call_ids), message.complete_offset);
       } else if (message.type === "release_request") {
         this.sink.onReleaseRequested();
       } else if (message.type === "superseded") {

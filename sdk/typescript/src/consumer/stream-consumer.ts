@@ -49,6 +49,8 @@ export class StreamConsumer implements PartitionContext {
   #consumerEpoch = 0;
   /** When the stream connected or last sent an acknowledgment. */
   #lastRequestTimeMs = 0;
+  /** When it last acknowledged every call that is ahead of the cursor. */
+  #lastCallsAckTimeMs = performance.now();
   #manualAckOffset = 0;
   #requestedOffset = 0;
   /** The lowest requested offset for which `onAckRequested` was not called. */
@@ -75,6 +77,10 @@ export class StreamConsumer implements PartitionContext {
         return state;
       });
     this.#dispatchedOffset = options.afterOffset;
+    this.#dispatcher = createDispatcher(this, this.#lease, {
+      onFailure: this.#stopWithFailure,
+      onProgress: this.#handleProgress,
+    });
     this.#stream = new ResumingStream(
       source,
       assignment,
@@ -82,10 +88,6 @@ export class StreamConsumer implements PartitionContext {
       options.idleTimeoutMs,
       options.afterOffset,
     );
-    this.#dispatcher = createDispatcher(this, this.#lease, {
-      onFailure: this.#stopWithFailure,
-      onProgress: this.#handleProgress,
-    });
     this.done = this.#consumeStream();
   }
 
@@ -165,10 +167,11 @@ export class StreamConsumer implements PartitionContext {
         this.#handleConnection(connection);
         onReady();
       },
-      onAckRequested: (offset) => {
+      onBarriers: this.#dispatcher.setBarriers?.bind(this.#dispatcher),
+      onAckRequested: (offset, callIds) => {
         this.#requestedOffset = Math.max(this.#requestedOffset, offset);
         this.#unreportedRequestOffset ??= offset;
-        this.#dispatcher.flushThrough?.(offset);
+        this.#dispatcher.onAckRequested?.(offset, callIds);
         this.#handleProgress();
       },
       onReleaseRequested: () => this.stop(),
@@ -323,11 +326,23 @@ export class StreamConsumer implements PartitionContext {
 
   async #saveProgress(acknowledger: Acknowledger, signal?: AbortSignal): Promise<void> {
     if (this.#consumerEpoch === 0) return;
-    const acknowledgesCalls =
-      this.#lease.isStopped || (this.#dispatcher.handledAheadCount ?? 0) <= MAX_ACKED_AHEAD_COUNT;
-    const handledSequences = acknowledgesCalls ? this.#dispatcher.getHandledSequences() : new Map<string, number>();
-    const progress = { consumerEpoch: this.#consumerEpoch, processedOffset: this.#finishedOffset, handledSequences };
+    const progress = {
+      consumerEpoch: this.#consumerEpoch,
+      processedOffset: this.#finishedOffset,
+      handledSequences: this.#selectSequences(),
+    };
     await acknowledger.saveProgress(progress, signal);
+  }
+
+  /** An acknowledgment by call costs the gateway a search for each, so between two intervals it has only the calls that are awaited. */
+  #selectSequences(): Map<string, number> {
+    const { ackIntervalMs = 1000 } = this.options;
+    const isDue = this.#requestedOffset === 0 || performance.now() - this.#lastCallsAckTimeMs >= ackIntervalMs;
+    if (this.#lease.isStopped || (isDue && (this.#dispatcher.handledAheadCount ?? 0) <= MAX_ACKED_AHEAD_COUNT)) {
+      this.#lastCallsAckTimeMs = performance.now();
+      return this.#dispatcher.getHandledSequences();
+    }
+    return this.#dispatcher.getAwaitedSequences?.() ?? new Map<string, number>();
   }
 
   #reportRetry(error: CallswitchError): void {

@@ -55,6 +55,7 @@ channels:
       superseded: {$ref: '#/components/messages/superseded'}
       standby: {$ref: '#/components/messages/standby'}
       ackRequest: {$ref: '#/components/messages/ackRequest'}
+      barriers: {$ref: '#/components/messages/barriers'}
       releaseRequest: {$ref: '#/components/messages/releaseRequest'}
       acked: {$ref: '#/components/messages/acked'}
       acknowledgment: {$ref: '#/components/messages/acknowledgment'}
@@ -93,6 +94,7 @@ operations:
       - $ref: '#/channels/subscription/messages/superseded'
       - $ref: '#/channels/subscription/messages/standby'
       - $ref: '#/channels/subscription/messages/ackRequest'
+      - $ref: '#/channels/subscription/messages/barriers'
       - $ref: '#/channels/subscription/messages/releaseRequest'
   receiveAcknowledgment:
     action: receive
@@ -141,6 +143,8 @@ components:
       payload: {$ref: '#/components/schemas/StandbyMessage'}
     ackRequest:
       payload: {$ref: '#/components/schemas/AckRequestMessage'}
+    barriers:
+      payload: {$ref: '#/components/schemas/BarriersMessage'}
     releaseRequest:
       payload: {$ref: '#/components/schemas/ReleaseRequestMessage'}
     acked:

@@ -280,6 +280,12 @@ paths:
             The `consumer_epoch` of this instance's last `ready` message. The request gets 409 `consumer_superseded` if another consumer,
             a seek or a deletion has taken the partition since. It requires `instance_id`, and excludes `standby`.
           schema: {type: integer, minimum: 1}
+        - name: Callswitch-Barriers
+          in: header
+          description: >-
+            With `client`, a causal partition does not wait at a join. It sends `barriers` messages, and the consumer delays the calls that
+            they list.
+          schema: {type: string, enum: [gateway, client], default: gateway}
         - name: resume_epoch
           in: query
           description: The same as `Callswitch-Resume-Epoch`, for browsers. The header overrides it.

@@ -149,6 +149,20 @@ AckRequestMessage:
   properties:
     type: {type: string, const: ack_request}
     through_offset: {$ref: '#/components/schemas/Offset'}
+    call_ids:
+      description: 'Only with `Callswitch-Barriers: client`. The awaited calls, whose events have all been sent. Acknowledge each by call as soon as it is processed.'
+      type: array
+      items: {type: string}
+BarriersMessage:
+  description: >-
+    Only with `Callswitch-Barriers: client`. Start no event of `call_ids` until a later message of this type omits its call. A message
+    frees no call whose first waiting event is after `complete_offset`, which is not an offset to resume after.
+  type: object
+  required: [type, call_ids, complete_offset]
+  properties:
+    type: {type: string, const: barriers}
+    call_ids: {type: array, items: {type: string}}
+    complete_offset: {$ref: '#/components/schemas/Offset'}
 ReleaseRequestMessage:
   description: Only with `balance=true`. Finish the running work, acknowledge it, disconnect, and connect again with `standby=true`.
   type: object
@@ -195,6 +209,7 @@ ControlMessage:
     - $ref: '#/components/schemas/HeartbeatMessage'
     - $ref: '#/components/schemas/StandbyMessage'
     - $ref: '#/components/schemas/AckRequestMessage'
+    - $ref: '#/components/schemas/BarriersMessage'
     - $ref: '#/components/schemas/ReleaseRequestMessage'
     - $ref: '#/components/schemas/ClosingMessage'
     - $ref: '#/components/schemas/SupersededMessage'

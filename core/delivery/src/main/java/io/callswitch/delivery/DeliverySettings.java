@@ -29,6 +29,11 @@ public record DeliverySettings(
         int maxPendingQueries,
         int maxResponseBytes) {
 
+    /** Returns how much a stream may send from an event on that its consumer delays. The consumer may have to acknowledge those events by call. */
+    public long getBarrierWindowBytes() {
+        return 256L * pauseAckedOffsets;
+    }
+
     public static DeliverySettings createDefault() {
         return new DeliverySettings(
                 /* maxStreams= */ 20_000,

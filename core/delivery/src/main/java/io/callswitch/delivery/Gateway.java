@@ -51,7 +51,8 @@ public final class Gateway {
             ToLongFunction<String> nodeClocks) {
         this.core = environment.scheduler();
         this.feed = feed;
-        registry = new StreamRegistry(core, feed, this::closeStreams, this::drainStreams);
+        registry = new StreamRegistry(
+                core, feed, environment.network().getFormats(), this::closeStreams, this::drainStreams);
         metrics = new DeliveryMetrics(environment.metrics(), nodeClocks);
         var limits = new GatewayLimits();
         var unmatchedRanges = new UnmatchedRangeTable();

@@ -6,16 +6,12 @@ import static io.callswitch.delivery.TestGateway.SECOND_MICROS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.callswitch.delivery.subscription.Acknowledgment;
-import io.callswitch.feed.ConsumerIdentity;
 import io.callswitch.feed.FeedListener;
 import io.callswitch.feed.Partitioning;
 import io.callswitch.feed.Subscription;
 import io.callswitch.feed.SubscriptionKey;
-import io.callswitch.feed.proto.Filter;
 import io.callswitch.protocol.ErrorCode;
 import io.callswitch.protocol.Result;
-import io.callswitch.protocol.proto.Event;
-import io.callswitch.protocol.proto.RelatedCall;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -25,14 +21,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The call {@code cK-N} is in partition K. */
-class PartitionedStreamTest {
-    private static final Partitioning CAUSAL = new Partitioning(3, /* causal= */ true);
-    private static final Partitioning CALL_ORDER = new Partitioning(3, /* causal= */ false);
-    private static final Filter HOLDS = Filter.newBuilder().addTypes("leg.held").build();
-
-    private TestGateway node = new TestGateway();
-
+class PartitionedStreamTest extends PartitionFixture {
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
     void holdsAJoinUntilOnlyItsSourceIsAcknowledged(boolean live) {
@@ -268,44 +257,5 @@ class PartitionedStreamTest {
 
         acknowledgeCalls(streams.getFirst(), Map.of("c0-1", 1L));
         assertThat(streams.get(1).offsets).containsExactly(101L);
-    }
-
-    private List<String> listStatuses() {
-        return node.feed.findLocal(KEY).partitions().stream()
-                .map(partition ->
-                        partition.holder().connection().getStatus().toString().strip())
-                .toList();
-    }
-
-    private void acknowledgeCalls(RecordingSink stream, Map<String, Long> sequences) {
-        assertThat(node.acknowledge(KEY.withPartition(0), new Acknowledgment.OfCalls(stream.consumerEpoch, sequences)))
-                .isInstanceOf(Result.Success.class);
-    }
-
-    private RecordingSink connect(int partition) {
-        return node.connectPartition(partition, new ConsumerIdentity("", 0));
-    }
-
-    private List<RecordingSink> connectAll() {
-        return List.of(connect(0), connect(1), connect(2));
-    }
-
-    private void acknowledge(List<RecordingSink> streams, int partition, long offset) {
-        assertThat(node.acknowledge(
-                        KEY.withPartition(partition),
-                        new Acknowledgment.ThroughOffset(streams.get(partition).consumerEpoch, offset)))
-                .isInstanceOf(Result.Success.class);
-    }
-
-    private void publishJoin(String addressedId, String otherId, String targetId) {
-        publishEvent(TestEvents.createJoin(createCall(addressedId), createCall(otherId), createCall(targetId)));
-    }
-
-    private void publishEvent(Event event) {
-        node.runOnCore(() -> node.feed.appendEvents(List.of(event)));
-    }
-
-    private static RelatedCall createCall(String callId) {
-        return TestEvents.createCall(callId, "sales");
     }
 }

@@ -24,6 +24,8 @@ final class RecordingSink implements StreamSink {
     final List<List<FeedEvent>> writes = new ArrayList<>();
     final List<Heartbeat> heartbeats = new ArrayList<>();
     final List<Long> ackRequests = new ArrayList<>();
+    final List<String> awaitedCallIds = new ArrayList<>();
+    final List<BarrierList> barrierLists = new ArrayList<>();
     int standbyCount;
     boolean releaseRequested;
     boolean ready;
@@ -44,6 +46,9 @@ final class RecordingSink implements StreamSink {
     private EventStream stream;
     private long bufferCapacity;
     private boolean connected = true;
+
+    /** A {@code barriers} message that followed {@code eventCount} events. */
+    record BarrierList(List<String> callIds, long completeOffset, int eventCount) {}
 
     /** A heartbeat that followed {@code eventCount} events. */
     record Heartbeat(long scannedOffset, int eventCount) {}
@@ -155,10 +160,17 @@ final class RecordingSink implements StreamSink {
     }
 
     @Override
-    public void sendAckRequest(long throughOffset) {
+    public void sendAckRequest(long throughOffset, List<String> callIds) {
         assertOpen();
+        awaitedCallIds.addAll(callIds);
         position = Math.max(position, throughOffset);
         ackRequests.add(throughOffset);
+    }
+
+    @Override
+    public void sendBarriers(List<String> callIds, long completeOffset) {
+        assertOpen();
+        barrierLists.add(new BarrierList(callIds, completeOffset, offsets.size()));
     }
 
     @Override

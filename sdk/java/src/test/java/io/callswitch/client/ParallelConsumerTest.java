@@ -54,6 +54,88 @@ class ParallelConsumerTest extends ScriptedCluster {
         assertThat(handledOffsets).contains(1L, 2L).doesNotContain(lastOffset - 1L);
     }
 
+    @Test
+    void delaysOnlyAListedCallAndKeepsItsOffsetsUnprocessed() throws Exception {
+        EventConsumer consumer = builder.partition(1).start(this::handleEvent);
+        Exchange stream = first.takeRequest().startStream(7, 1);
+        stream.sendMessages(formatBarriers("'c-a'", 9), formatEvent(2), formatEvent(3), formatCallEvent(4, "b"));
+        waitUntil(() -> handledOffsets.contains(4L));
+        stream.disconnect();
+
+        Exchange resumed = takeStreamRequest().startStream(8, 4);
+        resumed.sendMessages(formatBarriers("", 1), formatCallEvent(5, "b"));
+        waitUntil(() -> handledOffsets.contains(5L));
+        assertThat(resumed.request().headers().get("Callswitch-Barriers")).isEqualTo("client");
+        assertThat(handledOffsets).containsOnly(4L, 5L);
+        assertThat(consumer.getProcessedOffset()).isEqualTo(1);
+
+        resumed.sendMessages(formatBarriers("", 5));
+        waitUntil(() -> consumer.getProcessedOffset() == 5);
+        stopConsumer(consumer);
+    }
+
+    @Test
+    void readsTheMessageThatFreesACallBehindMoreEventsThanItBuffers() throws Exception {
+        EventConsumer consumer = builder.partition(1).start(this::handleEvent);
+        Exchange stream = first.takeRequest().startStream(7, 1);
+        stream.sendMessages(formatBarriers("'c-a'", 2), formatEvent(2));
+        String data = "{'text':'%s'}".formatted("x".repeat(32 << 10));
+        for (int offset = 3; offset <= 500; offset++) {
+            stream.sendMessages(
+                    formatEvent(offset, "a", "speech.transcribed", data).replace("c-a", "c-successor"));
+        }
+        stream.sendMessages(formatBarriers("", 500));
+
+        waitUntil(() -> consumer.getProcessedOffset() == 500);
+        stopConsumer(consumer);
+    }
+
+    @Test
+    void acknowledgesOnlyAnAwaitedCallAheadOfASlowOne() throws Exception {
+        EventConsumer consumer = builder.partition(1).start(this::handleEvent);
+        first.takeRequest()
+                .startStream(7, 0)
+                .sendMessages(
+                        formatEvent(1),
+                        formatCallEvent(2, "b"),
+                        formatCallEvent(3, "c"),
+                        "{'type':'ack_request','through_offset':3,'call_ids':['c-a','c-c']}");
+
+        assertThat(confirmAck().path("calls")).hasToString("{\"c-c\":3}");
+        stopConsumer(consumer);
+    }
+
+    @Test
+    void serialConsumerLeavesBarriersToTheGateway() throws Exception {
+        builder.partition(1).parallelism(1).start(this::handleEvent);
+
+        assertThat(first.takeRequest().request().headers().contains("Callswitch-Barriers"))
+                .isFalse();
+    }
+
+    private void stopConsumer(EventConsumer consumer) {
+        handlerLatch.countDown();
+        var completion = consumer.stop();
+        waitUntil(() -> {
+            while (!first.listWaitingRequests().isEmpty()) {
+                Exchange request = first.takeRequest();
+                if (request.getLine().endsWith("/acks")) {
+                    request.respond(200, "{}");
+                }
+            }
+            return completion.isDone();
+        });
+    }
+
+    private Exchange takeStreamRequest() throws InterruptedException {
+        Exchange request = first.takeRequest();
+        return request.json().has("consumer_epoch") ? takeStreamRequest() : request;
+    }
+
+    private static String formatBarriers(String callIds, long completeOffset) {
+        return "{'type':'barriers','call_ids':[%s],'complete_offset':%d}".formatted(callIds, completeOffset);
+    }
+
     private void handleEvent(Event event) throws InterruptedException {
         if (event.getOffset() == 1) {
             handlerLatch.await();
@@ -65,11 +147,13 @@ class ParallelConsumerTest extends ScriptedCluster {
         return formatEvent(offset, interactionId, "leg.held", "{}");
     }
 
-    /** Returns the next posted acknowledgment that is no keepalive. */
+    /** Returns the next acknowledgment that has any progress. */
     private JsonNode confirmAck() throws InterruptedException {
         while (true) {
             Exchange ack = first.takeRequest();
-            ack.respond(200, "{}");
+            if (ack.getLine().endsWith("/acks")) {
+                ack.respond(200, "{}");
+            }
             if (ack.json().path("offset").asLong(-1) != 0) {
                 return ack.json();
             }

@@ -8,6 +8,7 @@ import io.callswitch.protocol.proto.RelatedCall;
 import io.callswitch.protocol.wire.WireMessage;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongCollection;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -41,6 +42,12 @@ public final class PageCalls {
 
     public static int getShard(long callKey) {
         return (int) (callKey & ((1 << SHARD_BITS) - 1));
+    }
+
+    public static List<String> formatCallIds(LongCollection callKeys) {
+        return callKeys.longStream()
+                .mapToObj(callKey -> CallIds.formatCallId(getShard(callKey), callKey >>> SHARD_BITS))
+                .toList();
     }
 
     public long getCallKey(int index) {

@@ -210,11 +210,6 @@ final class BarrierScanner implements PageScanner {
     }
 
     private void updateGates() {
-        for (PartitionGate gate : gates) {
-            int partition = gate.getPartition();
-            gate.setLimit(
-                    Math.min(position, barriers.getLimitOffset(partition)), barriers.getAwaitedPartition(partition));
-            gate.setAwaitedOffset(barriers.isFull() ? position : barriers.getAwaitedOffset(partition));
-        }
+        gates.forEach(gate -> gate.setBarriers(barriers, position));
     }
 }

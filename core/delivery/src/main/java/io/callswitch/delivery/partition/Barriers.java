@@ -9,11 +9,15 @@ import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayDeque;
+import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
@@ -23,11 +27,11 @@ import java.util.stream.Stream;
  * The events of one causal subscription that wait for acknowledgments of other partitions. It must be given every matching
  * event, join and split after the subscription's lowest cursor, in offset order.
  *
- * <p>A call's dependency is its latest matching event. Until it has one, it has the dependencies of its sources, so order passes through
- * joins that the filter omits. A matching event is a barrier while a dependency in another partition is unacknowledged.
- * It then replaces those dependencies, because it cannot be acknowledged before them. The call keeps those in its own partition, because
- * an acknowledgment by call can cover its events and not theirs. Every dependency has a lower offset than its barrier,
- * so waits form no cycle. See journal/decisions/partitioned-subscriptions.md.
+ * <p>A call's dependencies are its latest matching event and those that it has inherited from its sources, so order passes through joins that the
+ * filter omits. Its first matching event is a barrier while an inherited dependency in another partition is unacknowledged. The call keeps each
+ * dependency until that is acknowledged: an acknowledgment by call can cover its events and not its ancestors', and a parallel consumer need not know that
+ * a later call of its partition descends from this one. Every dependency has a lower offset than its barrier, so waits form no cycle.
+ * See journal/decisions/partitioned-subscriptions.md.
  */
 final class Barriers {
     /** The least number of entries that is worth a pass to remove the acknowledged ones. */
@@ -38,6 +42,8 @@ final class Barriers {
 
     /** Above this count, a call's dependencies become one for each partition, which bounds the cost of a join. */
     private static final int MAX_EXACT_DEPENDENCY_COUNT = 16;
+
+    private static final long ALL_CALLS = -1;
 
     private final Partitioning partitioning;
     private final int maxEntryCount;
@@ -51,17 +57,19 @@ final class Barriers {
     private int purgeCount;
     private long nextPurgeMicros = Long.MIN_VALUE;
 
-    /** The event at {@code offset} or, if {@code cumulative}, every event of the partition up to it. */
-    private record Dependency(int partition, long offset, boolean cumulative) {
-        Dependency(int partition, long offset) {
-            this(partition, offset, /* cumulative= */ false);
-        }
-    }
+    /** The event of {@code callKey} at {@code offset} or, with {@link #ALL_CALLS}, every event of the partition up to it. */
+    private record Dependency(int partition, long offset, long callKey) {}
 
-    private record Barrier(long offset, Dependency dependency) {}
+    /** The first matching event of {@code callKey} waits for {@code dependency}. One event can have several. */
+    record Barrier(long offset, long callKey, Dependency dependency) {}
 
     private static final class PartitionState {
+        /** In offset order. The first is not cleared, but any other may be. */
         final Queue<Barrier> barriers = new ArrayDeque<>();
+
+        /** The dependencies above this partition's cursor for which a barrier has waited, and no consumer has been asked. */
+        final Queue<Dependency> awaitedCalls = new PriorityQueue<>(Comparator.comparingLong(Dependency::offset));
+
         AckedOffsets acked = AckedOffsets.NONE;
         long awaitedOffset;
     }
@@ -95,6 +103,27 @@ final class Barriers {
         return partitions.get(partition).awaitedOffset;
     }
 
+    Iterable<Barrier> getBarriers(int partition) {
+        return partitions.get(partition).barriers;
+    }
+
+    boolean isCleared(Barrier barrier) {
+        return isAcknowledged(barrier.dependency());
+    }
+
+    /** Returns up to {@code maxCount} calls of {@code partition} for whose last event, up to {@code throughOffset}, a barrier waits. Each is returned once. */
+    LongSet takeAwaitedCalls(int partition, long throughOffset, int maxCount) {
+        LongSet callKeys = new LongLinkedOpenHashSet(0);
+        Queue<Dependency> awaited = partitions.get(partition).awaitedCalls;
+        while (!awaited.isEmpty() && awaited.element().offset() <= throughOffset && callKeys.size() < maxCount) {
+            Dependency dependency = awaited.remove();
+            if (!isAcknowledged(dependency)) {
+                callKeys.add(dependency.callKey());
+            }
+        }
+        return callKeys;
+    }
+
     void updateCursors(Subscription subscription, long nowMicros) {
         for (int index = 0; index < partitions.size(); index++) {
             partitions.get(index).acked =
@@ -105,6 +134,9 @@ final class Barriers {
                     && isAcknowledged(partition.barriers.element().dependency())) {
                 partition.barriers.remove();
                 dependencyCount--;
+            }
+            while (!partition.awaitedCalls.isEmpty() && isAcknowledged(partition.awaitedCalls.element())) {
+                partition.awaitedCalls.remove();
             }
         }
         if (countEntries() >= purgeCount && nowMicros >= nextPurgeMicros) {
@@ -118,7 +150,7 @@ final class Barriers {
         Set<Dependency> merged = new LinkedHashSet<>();
         for (long sourceKey : succession.sourceKeys()) {
             merged.addAll(removeInherited(sourceKey));
-            merged.add(new Dependency(selectPartition(sourceKey), lastOffsetsByCall.remove(sourceKey)));
+            merged.add(new Dependency(selectPartition(sourceKey), lastOffsetsByCall.remove(sourceKey), sourceKey));
         }
         merged.removeIf(this::isAcknowledged);
         List<Dependency> dependencies =
@@ -133,42 +165,36 @@ final class Barriers {
         dependencies.forEach(
                 dependency -> offsetsByPartition.merge(dependency.partition(), dependency.offset(), Math::max));
         return offsetsByPartition.entrySet().stream()
-                .map(entry -> new Dependency(entry.getKey(), entry.getValue(), /* cumulative= */ true))
+                .map(entry -> new Dependency(entry.getKey(), entry.getValue(), ALL_CALLS))
                 .toList();
     }
 
     /** Adds an event that matches the filter. */
     void addMatch(long callKey, long offset) {
-        if (lastOffsetsByCall.put(callKey, offset) != 0) {
-            return;
-        }
-        int partition = selectPartition(callKey);
-        List<Dependency> inherited = removeInherited(callKey);
-        if (!inherited.isEmpty()) {
-            inherited.forEach(dependency -> addBarrier(partition, offset, dependency));
-            putInherited(
-                    callKey,
-                    inherited.stream()
-                            .filter(dependency -> dependency.partition() == partition)
-                            .toList());
+        if (lastOffsetsByCall.put(callKey, offset) == 0) {
+            inheritedByCall
+                    .getOrDefault(callKey, List.of())
+                    .forEach(dependency -> addBarrier(callKey, offset, dependency));
         }
     }
 
-    /** Adds a join or split of an unfiltered subscription, which then needs no other event. A split's targets are in its source's shard. */
+    /** Adds a join or split of an unfiltered subscription, which then needs no other event. It stands for the first event of each target. */
     void addLiveSuccession(LiveJoins.Succession live) {
         lastOffsetsByCall.putAll(live.lastOffsetsBySource());
         addSuccession(live.calls());
-        if (live.calls().targetKeys().contains(live.callKey())) {
-            addMatch(live.callKey(), live.offset());
-        }
+        live.calls().targetKeys().forEach(targetKey -> addMatch(targetKey, live.offset()));
     }
 
-    private void addBarrier(int partition, long offset, Dependency dependency) {
+    private void addBarrier(long callKey, long offset, Dependency dependency) {
+        int partition = selectPartition(callKey);
         if (dependency.partition() != partition && !isAcknowledged(dependency)) {
-            partitions.get(partition).barriers.add(new Barrier(offset, dependency));
+            partitions.get(partition).barriers.add(new Barrier(offset, callKey, dependency));
             dependencyCount++;
             PartitionState awaited = partitions.get(dependency.partition());
             awaited.awaitedOffset = Math.max(awaited.awaitedOffset, dependency.offset());
+            if (dependency.callKey() != ALL_CALLS) {
+                awaited.awaitedCalls.add(dependency);
+            }
         }
     }
 
@@ -188,8 +214,8 @@ final class Barriers {
     private void purgeCalls() {
         lastOffsetsByCall
                 .long2LongEntrySet()
-                .removeIf(entry ->
-                        isAcknowledged(new Dependency(selectPartition(entry.getLongKey()), entry.getLongValue())));
+                .removeIf(entry -> isAcknowledged(
+                        new Dependency(selectPartition(entry.getLongKey()), entry.getLongValue(), entry.getLongKey())));
         for (long callKey : inheritedByCall.keySet().toLongArray()) {
             if (inheritedByCall.get(callKey).stream().allMatch(this::isAcknowledged)) {
                 removeInherited(callKey);
@@ -204,7 +230,7 @@ final class Barriers {
 
     private boolean isAcknowledged(Dependency dependency) {
         AckedOffsets acked = partitions.get(dependency.partition()).acked;
-        return dependency.cumulative()
+        return dependency.callKey() == ALL_CALLS
                 ? dependency.offset() <= acked.cursor()
                 : acked.containsOffset(dependency.offset());
     }

@@ -17,8 +17,8 @@ final class LiveJoins {
     private final long startOffset;
     private long endOffset;
 
-    /** The join or split at {@code offset}, which is an event of {@code callKey}. A source with no event after the start offset has the last offset 0. */
-    record Succession(long offset, long callKey, PageCalls.Succession calls, Long2LongMap lastOffsetsBySource) {}
+    /** The join or split at {@code offset}. A source with no event after the start offset has the last offset 0. */
+    record Succession(long offset, PageCalls.Succession calls, Long2LongMap lastOffsetsBySource) {}
 
     LiveJoins(long startOffset) {
         this.startOffset = startOffset;
@@ -47,7 +47,7 @@ final class LiveJoins {
                     lastOffsetsBySource.put(sourceKey, lastOffsetsByCall.remove(sourceKey));
                 }
                 if (!succession.targetKeys().isEmpty()) {
-                    successions.add(new Succession(endOffset, callKey, succession, lastOffsetsBySource));
+                    successions.add(new Succession(endOffset, succession, lastOffsetsBySource));
                 }
             }
         }

@@ -17,6 +17,7 @@ import io.callswitch.feed.proto.Filter;
 import io.callswitch.protocol.ErrorCode;
 import io.callswitch.protocol.Problem;
 import io.callswitch.runtime.Scheduler;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /** One consumer's stream, from its request to its end. Its {@link StreamReader} sends the events. */
@@ -57,6 +58,9 @@ public final class EventStream {
     /** Resumes a stream whose sink has become writable. */
     public void onWritable() {
         socketBlocked = false;
+        if (gate != null) {
+            gate.scheduleMessages();
+        }
         if (state == StreamState.BLOCKED) {
             reader.rejoinGroup();
         }
@@ -179,9 +183,9 @@ public final class EventStream {
     }
 
     /** Must precede {@link #start} and the first {@link #submitUpdate}. */
-    void assignPartition(Subscription connected) {
+    void assignPartition(Subscription connected, OptionalLong windowBytes) {
         partition = Partition.of(connected);
-        gate = connected.partitioning().hasBarriers() ? new PartitionGate(this, sink, connected) : null;
+        gate = connected.partitioning().hasBarriers() ? new PartitionGate(this, sink, connected, windowBytes) : null;
     }
 
     public void onLimitChanged() {
@@ -279,7 +283,7 @@ public final class EventStream {
         }
         if (gate != null) {
 
-            gate.scheduleAckRequest();
+            gate.scheduleMessages();
         }
         state = next;
         if (next == StreamState.LIVE) {
@@ -305,7 +309,7 @@ public final class EventStream {
 
     void onEventsSent(int eventCount, long nowMicros) {
         if (gate != null) {
-            gate.scheduleAckRequest();
+            gate.scheduleMessages();
         }
 
         cost.recordEvents(eventCount);

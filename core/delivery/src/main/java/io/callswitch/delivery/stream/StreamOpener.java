@@ -40,6 +40,9 @@ public final class StreamOpener {
     /** Whether a seek or a deletion has overridden the offset of a standby's request. Confined to the core thread. */
     private boolean offsetOverridden;
 
+    /** Whether format 4 was active at the connect. The core thread sets it before it passes on that result. */
+    private boolean hasFormat4;
+
     /** The last scan, which a check after the connect need not repeat. */
     private @Nullable UnmatchedRange unmatchedRange;
 
@@ -112,7 +115,7 @@ public final class StreamOpener {
         }
         stream.setAckedOffsets(AckedOffsets.of(subscription));
         if (view.connected()) {
-            stream.assignPartition(subscription);
+            stream.assignPartition(subscription, selectWindow(durable));
         }
         long cursor = subscription.ackedOffset();
         long requestedOffset = view.bounds().requestedOffset().orElse(cursor);
@@ -143,6 +146,13 @@ public final class StreamOpener {
             }
         };
         searchMatch(subscription, findScanOffset(subscription, afterOffset), cursor, onScanned, this::refuseStream);
+    }
+
+    /** Until format 4 is active, the consumer may reconnect to a gateway of 0.3.0, which would never free a delayed call. */
+    private OptionalLong selectWindow(StreamRequest.Durable durable) {
+        return durable.clientBarriers()
+                ? OptionalLong.of(hasFormat4 ? loop.getContext().settings().getBarrierWindowBytes() : 0)
+                : OptionalLong.empty();
     }
 
     /** Lets the stream's first acknowledgment extend the subscription's count of unmatched events. The stream does not wait for this. */
@@ -423,6 +433,7 @@ public final class StreamOpener {
                         readSubscription(feed, durable, OptionalLong.of(expectedEpoch), callback);
                         return;
                     }
+                    hasFormat4 = registry.canWriteFormat4();
                     callback.accept(
                             result.map(subscription -> new SubscriptionView(subscription, getBounds(feed), true)));
                     if (result instanceof Result.Success<Subscription>(Subscription subscription)) {

@@ -9,6 +9,7 @@ import io.callswitch.delivery.page.EventPage;
 import io.callswitch.delivery.page.FeedEvent;
 import io.callswitch.delivery.page.PageEncoder;
 import io.callswitch.delivery.partition.Partition;
+import io.callswitch.delivery.partition.PartitionGate;
 import io.callswitch.delivery.subscription.AckedOffsets;
 import io.callswitch.delivery.subscription.UnmatchedRanges;
 import io.callswitch.feed.proto.Filter;
@@ -241,6 +242,10 @@ public final class StreamReader {
     private void sendEvents(List<FeedEvent> events, List<EventPage> pages, long nowMicros) {
         if (events.isEmpty()) {
             return;
+        }
+        PartitionGate gate = stream.getGate();
+        if (gate != null) {
+            gate.recordEvents(events, nowMicros);
         }
         if (pages.isEmpty()) {
             sink.sendEvents(events);

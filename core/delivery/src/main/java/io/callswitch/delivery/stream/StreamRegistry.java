@@ -10,6 +10,7 @@ import io.callswitch.feed.Subscription;
 import io.callswitch.feed.SubscriptionKey;
 import io.callswitch.protocol.ErrorCode;
 import io.callswitch.protocol.Problem;
+import io.callswitch.runtime.PeerFormats;
 import io.callswitch.runtime.Scheduler;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -34,6 +35,7 @@ public final class StreamRegistry implements FeedListener {
     private static final long REPORT_INTERVAL_MICROS = 500_000;
 
     private final Feed feed;
+    private final PeerFormats formats;
     private final Consumer<Problem> closeStreams;
     private final Consumer<Problem> drainStreams;
     private final Standbys standbys;
@@ -52,8 +54,14 @@ public final class StreamRegistry implements FeedListener {
         }
     }
 
-    public StreamRegistry(Scheduler core, Feed feed, Consumer<Problem> closeStreams, Consumer<Problem> drainStreams) {
+    public StreamRegistry(
+            Scheduler core,
+            Feed feed,
+            PeerFormats formats,
+            Consumer<Problem> closeStreams,
+            Consumer<Problem> drainStreams) {
         this.feed = feed;
+        this.formats = formats;
         this.closeStreams = closeStreams;
         this.drainStreams = drainStreams;
         standbys = new Standbys(core, feed.getSubscriptions());
@@ -69,6 +77,10 @@ public final class StreamRegistry implements FeedListener {
 
     Standbys getStandbys() {
         return standbys;
+    }
+
+    boolean canWriteFormat4() {
+        return formats.canWriteFormat4();
     }
 
     /** Returns why the gateway accepts no stream now, if that is so. */

@@ -39,8 +39,16 @@ public record StreamRequest(Source source, OptionalLong afterOffset, long heartb
         }
     }
 
-    /** The stream of a subscription's partition. */
-    public record Durable(SubscriptionKey key, ConsumerIdentity consumer) implements Source {
+    /**
+     * The stream of a subscription's partition.
+     *
+     * @param clientBarriers whether the consumer can delay the calls that wait for another partition, so that the stream need not
+     */
+    public record Durable(SubscriptionKey key, ConsumerIdentity consumer, boolean clientBarriers) implements Source {
+        public Durable(SubscriptionKey key, ConsumerIdentity consumer) {
+            this(key, consumer, /* clientBarriers= */ false);
+        }
+
         public Durable(SubscriptionKey key, String instanceId, long attempt) {
             this(key, new ConsumerIdentity(instanceId, attempt));
         }

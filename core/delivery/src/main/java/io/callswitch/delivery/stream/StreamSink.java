@@ -24,8 +24,11 @@ public interface StreamSink {
     /** Reports that the connection waits for its partition. It repeats in place of heartbeats until {@link #sendReady}. */
     default void sendStandby() {}
 
-    /** Asks the consumer to acknowledge the events up to {@code throughOffset} as soon as it has processed them. */
-    default void sendAckRequest(long throughOffset) {}
+    /** Asks the consumer to acknowledge the events up to {@code throughOffset} as soon as it has processed them, and {@code callIds} by call. */
+    default void sendAckRequest(long throughOffset, List<String> callIds) {}
+
+    /** Replaces the calls whose events the consumer must not start. It frees no call whose first waiting event is after {@code completeOffset}. */
+    default void sendBarriers(List<String> callIds, long completeOffset) {}
 
     /** Asks a balanced consumer to finish its running work, acknowledge it and disconnect. */
     default void sendReleaseRequest() {}

@@ -1,5 +1,6 @@
 package io.callswitch.delivery.subscription;
 
+import io.callswitch.delivery.partition.PartitionGate;
 import io.callswitch.delivery.stream.EventStream;
 import io.callswitch.feed.SessionTimers;
 import io.callswitch.feed.Subscription;
@@ -14,6 +15,7 @@ import io.callswitch.runtime.Scheduler;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalInt;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -51,11 +53,13 @@ public final class ConnectionReporter {
         @Nullable
         ConnectionStatus reportedStatus = sampledStatus;
 
-        /** The cursor at {@link #progressCheckMicros} if the consumer had an event after it, and otherwise -1. */
+        /** The cursor one interval before {@link #progressCheckMicros} if the consumer had an event after it, and otherwise -1. */
         long backlogCursor = -1;
 
-        long progressCheckMicros;
-        boolean stalled;
+        long progressCheckMicros = Long.MIN_VALUE;
+
+        /** Whether the consumer was found to delay the event after {@link #backlogCursor} at a barrier. */
+        boolean delayed;
 
         Connection(EventStream stream) {
             this.stream = stream;
@@ -154,14 +158,7 @@ public final class ConnectionReporter {
     /** A stall counts once two consecutive samples have one, so a brief stall costs the feed no operation. */
     private void reportStatus(SubscriptionKey key, long consumerEpoch, Connection connection) {
         ConnectionStatus previous = connection.sampledStatus;
-        connection.sampledStatus = connection.stream.getStatus();
-        if (checkStall(key, connection)) {
-            // The barrier of a stalled partition is not what delays it, and would hide the cause in a cycle of waits.
-            connection.sampledStatus = connection.sampledStatus.toBuilder()
-                    .setStalled(true)
-                    .clearAwaitedPartition()
-                    .build();
-        }
+        connection.sampledStatus = sampleStatus(key, connection);
         ConnectionStatus status =
                 previous.equals(ConnectionStatus.getDefaultInstance()) ? previous : connection.sampledStatus;
         if (!status.equals(connection.reportedStatus)) {
@@ -174,16 +171,28 @@ public final class ConnectionReporter {
         }
     }
 
-    /** Returns whether the consumer has had the event after its cursor for a whole interval. Keepalives are no progress. */
-    private boolean checkStall(SubscriptionKey key, Connection connection) {
+    /** Adds why a consumer has had the event after its cursor for a whole interval. Keepalives are no progress. */
+    private ConnectionStatus sampleStatus(SubscriptionKey key, Connection connection) {
+        ConnectionStatus status = connection.stream.getStatus();
         long nowMicros = core.getMonotonicMicros();
-        if (connection.stalled || nowMicros - connection.progressCheckMicros >= PROGRESS_INTERVAL_MICROS) {
-            long cursor = Objects.requireNonNull(subscriptions.findLocal(key)).ackedOffset();
-            connection.stalled = cursor == connection.backlogCursor;
-            connection.backlogCursor = connection.hasBacklog(cursor) ? cursor : -1;
-            connection.progressCheckMicros = nowMicros;
+        if (nowMicros < connection.progressCheckMicros) {
+            return status;
         }
-        return connection.stalled;
+        long cursor = Objects.requireNonNull(subscriptions.findLocal(key)).ackedOffset();
+        PartitionGate gate = connection.stream.getGate();
+        OptionalInt awaitedPartition =
+                gate != null && cursor >= gate.getClearOffset() ? gate.findAwaitedPartition() : OptionalInt.empty();
+        if (cursor != connection.backlogCursor || (connection.delayed && awaitedPartition.isEmpty())) {
+            connection.backlogCursor = connection.hasBacklog(cursor) ? cursor : -1;
+            connection.progressCheckMicros = nowMicros + PROGRESS_INTERVAL_MICROS;
+            connection.delayed = false;
+            return status;
+        }
+        connection.delayed = awaitedPartition.isPresent();
+        // A later barrier is not what delays a stalled partition, and would hide the cause in a cycle of waits.
+        var changed = status.toBuilder().setStalled(!connection.delayed).clearAwaitedPartition();
+        awaitedPartition.ifPresent(changed::setAwaitedPartition);
+        return changed.build();
     }
 
     private void reportClosed(long consumerEpoch) {

@@ -47,6 +47,7 @@ final class Acknowledger {
     private long lastPostNanos = System.nanoTime();
     private boolean earlyAckScheduled;
     private boolean posting;
+    private boolean postingCalls;
 
     /** The consumer whose progress is saved. */
     interface Owner {
@@ -55,6 +56,9 @@ final class Acknowledger {
 
         /** Returns each call's last finished sequence, among the events after the finished offset. */
         Map<String, Long> getHandledSequences();
+
+        /** Returns the new progress of up to {@code maxCount} calls for which other partitions wait. */
+        Map<String, Long> takeAwaitedSequences(int maxCount);
 
         /** Returns whether so many events are pending that the stream is not read. */
         boolean isBufferFull();
@@ -150,6 +154,7 @@ final class Acknowledger {
         if (requestedOffset > ackedOffset) {
             acknowledgeProgress();
         }
+        postAwaitedCalls();
         long intervalMillis = options.ackInterval().toMillis();
         if (intervalMillis < MIN_PERIODIC_ACK_MILLIS && !earlyAckScheduled && owner.getFinishedOffset() > ackedOffset) {
             earlyAckScheduled = true;
@@ -209,6 +214,19 @@ final class Acknowledger {
             ackPacer.recordSend(stream.getConsumerEpoch(), offset, System.nanoTime());
         } else {
             postProgress();
+        }
+    }
+
+    /** A failure needs no retry, because the cursor passes these calls later. */
+    private void postAwaitedCalls() {
+        Map<String, Long> calls =
+                postingCalls || !stream.isReady() ? Map.of() : owner.takeAwaitedSequences(MAX_CALLS_PER_REQUEST);
+        if (!calls.isEmpty()) {
+            postingCalls = true;
+            var unused = postAck(createAck("calls", calls), ackedOffset).whenComplete((ignored, error) -> {
+                postingCalls = false;
+                onProgress();
+            });
         }
     }
 

@@ -1,8 +1,10 @@
 package io.callswitch.client.consumer;
 
 import io.callswitch.client.model.Event;
+import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Set;
 
 /** Passes received events to the handler and tracks which are unhandled. Confined to the consumer's event loop. */
 interface Dispatcher {
@@ -24,8 +26,16 @@ interface Dispatcher {
     /** Starts handlers for the events that are ready. */
     void dispatchEvents();
 
-    /** Stops waiting for a fuller batch, for the events up to {@code offset}. */
-    default void flushThrough(long offset) {}
+    /** Reports that another partition waits for events up to {@code throughOffset}, among them the last ones of {@code callIds}. */
+    void onAckRequested(long throughOffset, List<String> callIds);
+
+    /** Replaces the calls whose events must not start. The list says nothing about the events after {@code completeOffset} that wait already. */
+    default void setBarriers(Set<String> callIds, long completeOffset) {}
+
+    /** Returns the last handled sequence of up to {@code maxCount} of the requested calls, once for each change. */
+    default Map<String, Long> takeAwaitedSequences(int maxCount) {
+        return Map.of();
+    }
 
     /** Returns the highest offset for which the handler has returned, or 0. */
     long getLastHandledOffset();

@@ -18,6 +18,10 @@ import org.jspecify.annotations.Nullable;
  * when a filter omits the split or join between them.
  *
  * <p>Only unhandled events stay in memory, so a slow handler call delays nothing but the events that wait for it. The cursor stays before it.
+ *
+ * <p>An event of a call that the gateway lists as at a barrier is pending like any other, so no acknowledged or processed offset passes it. The
+ * message that clears the barrier follows in the stream, so the dispatcher is never full while it has nothing to run. Every pending event then
+ * follows a listed one, and the gateway limits how much it sends after that.
  */
 final class ParallelDispatcher implements Dispatcher {
     /** Bounds {@link #handledCalls} to about 30 MB. */
@@ -36,8 +40,13 @@ final class ParallelDispatcher implements Dispatcher {
     private final PriorityQueue<Task> readyTasks = new PriorityQueue<>(Comparator.comparingLong(task -> task.index));
     private final Map<String, Task> lastTaskByInteraction = new HashMap<>();
     private final HandledCalls handledCalls = new HandledCalls();
+    private final Map<String, List<Task>> tasksByBarrierCall = new HashMap<>();
+    private Set<String> barrierCallIds = Set.of();
     private long addedCount;
+
+    /** The size of the pending events, other than those in {@link #tasksByBarrierCall}. */
     private long pendingBytes;
+
     private long lastHandledOffset;
     private int runningCount;
     private boolean dispatching;
@@ -55,14 +64,40 @@ final class ParallelDispatcher implements Dispatcher {
             Task predecessor = lastTaskByInteraction.put(interactionId, task);
             if (predecessor != null) {
                 predecessor.dependents.add(task);
-                task.predecessorCount++;
+                task.conditionCount++;
             }
         }
         pendingTasks.add(task);
-        pendingBytes += event.getByteCount();
-        if (task.predecessorCount == 0) {
-            readyTasks.add(task);
+        if (barrierCallIds.contains(event.getCallId())) {
+            tasksByBarrierCall
+                    .computeIfAbsent(event.getCallId(), callId -> new ArrayList<>())
+                    .add(task);
+        } else {
+            passBarrier(task);
         }
+    }
+
+    @Override
+    public void setBarriers(Set<String> callIds, long completeOffset) {
+        barrierCallIds = callIds;
+        tasksByBarrierCall.values().removeIf(tasks -> {
+            Event first = tasks.get(0).event;
+            boolean cleared = first.getOffset() <= completeOffset && !callIds.contains(first.getCallId());
+            if (cleared) {
+                tasks.forEach(this::passBarrier);
+            }
+            return cleared;
+        });
+    }
+
+    @Override
+    public void onAckRequested(long throughOffset, List<String> callIds) {
+        handledCalls.addAwaitedCalls(callIds, throughOffset);
+    }
+
+    @Override
+    public Map<String, Long> takeAwaitedSequences(int maxCount) {
+        return handledCalls.takeAwaitedSequences(findFirstPendingOffset().orElse(Long.MAX_VALUE), maxCount);
     }
 
     @Override
@@ -112,7 +147,8 @@ final class ParallelDispatcher implements Dispatcher {
 
     @Override
     public boolean isFull() {
-        return pendingBytes >= MAX_PENDING_BYTES || handledCalls.getCallCount() >= MAX_HANDLED_CALL_COUNT;
+        return (pendingBytes >= MAX_PENDING_BYTES || handledCalls.getCallCount() >= MAX_HANDLED_CALL_COUNT)
+                && (runningCount > 0 || !readyTasks.isEmpty());
     }
 
     @Override
@@ -141,10 +177,17 @@ final class ParallelDispatcher implements Dispatcher {
         handledCalls.addEvent(task.event);
         handledCalls.removeBefore(findFirstPendingOffset().orElse(Long.MAX_VALUE));
         task.interactionIds.forEach(interactionId -> lastTaskByInteraction.remove(interactionId, task));
-        for (Task dependent : task.dependents) {
-            if (--dependent.predecessorCount == 0) {
-                readyTasks.add(dependent);
-            }
+        task.dependents.forEach(this::removeCondition);
+    }
+
+    private void passBarrier(Task task) {
+        pendingBytes += task.event.getByteCount();
+        removeCondition(task);
+    }
+
+    private void removeCondition(Task task) {
+        if (--task.conditionCount == 0) {
+            readyTasks.add(task);
         }
     }
 
@@ -157,7 +200,9 @@ final class ParallelDispatcher implements Dispatcher {
         private final HandlerRunner.Run run;
         private final Set<String> interactionIds = new LinkedHashSet<>(2);
         private final List<Task> dependents = new ArrayList<>(1);
-        private int predecessorCount;
+
+        /** The unhandled predecessors, and one more until {@link #passBarrier}. */
+        private int conditionCount = 1;
 
         Task(Event event, long index) {
             this.event = event;

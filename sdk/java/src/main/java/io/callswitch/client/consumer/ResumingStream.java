@@ -16,8 +16,10 @@ import io.netty.handler.codec.http.QueryStringEncoder;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -79,7 +81,9 @@ final class ResumingStream implements MessageConnection.Listener {
         /** The gateway saved the connection after {@code requestNanos}. */
         void onReady(long requestNanos);
 
-        void onAckRequested(long throughOffset);
+        void onAckRequested(long throughOffset, List<String> callIds);
+
+        void onBarriers(Set<String> callIds, long completeOffset);
 
         void onReleaseRequested();
 
@@ -132,6 +136,9 @@ final class ResumingStream implements MessageConnection.Listener {
                 : new WebSocketConnection(requests.getConnector(), selected, formatPath(), this);
         if (consumerEpoch > 0) {
             connection.setRequestHeader("Callswitch-Resume-Epoch", Long.toString(consumerEpoch));
+        }
+        if (options.parallelism() > 1 && assignment.partition() != Assignment.NO_PARTITION) {
+            connection.setRequestHeader("Callswitch-Barriers", "client");
         }
         connection.connect(loop);
         // A gateway sends nothing while it scans from a stored offset to the cursor.
@@ -351,8 +358,12 @@ final class ResumingStream implements MessageConnection.Listener {
             case "ack_request" -> {
                 long throughOffset = message.path("through_offset").asLong();
                 skipThrough(throughOffset);
-                sink.onAckRequested(throughOffset);
+                sink.onAckRequested(throughOffset, readCallIds(message));
             }
+            case "barriers" ->
+                sink.onBarriers(
+                        new HashSet<>(readCallIds(message)),
+                        message.path("complete_offset").asLong());
             case "release_request" -> sink.onReleaseRequested();
             case "acked" -> sink.onAcknowledged(message.path("acked_offset").asLong());
             case "superseded" ->
@@ -365,6 +376,10 @@ final class ResumingStream implements MessageConnection.Listener {
             case "error" -> LOGGER.debug("Gateway {} refused an acknowledgment: {}", gateway, message);
             default -> LOGGER.trace("Ignoring the unknown control message {}", message);
         }
+    }
+
+    private static List<String> readCallIds(JsonNode message) {
+        return message.path("call_ids").valueStream().map(JsonNode::asString).toList();
     }
 
     private void skipThrough(long offset) {

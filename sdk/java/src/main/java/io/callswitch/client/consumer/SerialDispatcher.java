@@ -4,6 +4,7 @@ import io.callswitch.client.model.Event;
 import io.netty.channel.EventLoop;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
@@ -73,7 +74,12 @@ final class SerialDispatcher implements Dispatcher {
     }
 
     @Override
-    public void flushThrough(long offset) {
+    public void onAckRequested(long throughOffset, List<String> callIds) {
+        flushThrough(throughOffset);
+    }
+
+    /** Stops waiting for a fuller batch, for the events up to {@code offset}. */
+    private void flushThrough(long offset) {
         flushOffset = Math.max(flushOffset, offset);
     }
 

@@ -4,8 +4,10 @@ import io.callswitch.client.model.CallswitchException;
 import io.callswitch.client.model.Event;
 import io.callswitch.client.transport.Endpoint;
 import io.netty.channel.EventLoop;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Future;
@@ -343,6 +345,11 @@ final class StreamConsumer implements PartitionContext {
         }
 
         @Override
+        public Map<String, Long> takeAwaitedSequences(int maxCount) {
+            return dispatcher.takeAwaitedSequences(maxCount);
+        }
+
+        @Override
         public boolean isBufferFull() {
             return dispatcher.isFull();
         }
@@ -384,9 +391,14 @@ final class StreamConsumer implements PartitionContext {
         }
 
         @Override
-        public void onAckRequested(long throughOffset) {
+        public void onBarriers(Set<String> callIds, long completeOffset) {
+            dispatcher.setBarriers(callIds, completeOffset);
+        }
+
+        @Override
+        public void onAckRequested(long throughOffset, List<String> callIds) {
             acknowledger.requestAck(throughOffset);
-            dispatcher.flushThrough(throughOffset);
+            dispatcher.onAckRequested(throughOffset, callIds);
             unreportedRequestOffset = unreportedRequestOffset == 0 ? throughOffset : unreportedRequestOffset;
         }
 

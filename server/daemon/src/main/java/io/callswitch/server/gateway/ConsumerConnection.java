@@ -129,8 +129,27 @@ final class ConsumerConnection implements StreamSink, StreamListener {
     }
 
     @Override
-    public void sendAckRequest(long throughOffset) {
-        sendControl("ack_request", "", generator -> generator.writeNumberProperty("through_offset", throughOffset));
+    public void sendAckRequest(long throughOffset, List<String> callIds) {
+        sendControl("ack_request", "", generator -> {
+            generator.writeNumberProperty("through_offset", throughOffset);
+            if (!callIds.isEmpty()) {
+                writeCallIds(generator, callIds);
+            }
+        });
+    }
+
+    @Override
+    public void sendBarriers(List<String> callIds, long completeOffset) {
+        sendControl("barriers", "", generator -> {
+            writeCallIds(generator, callIds);
+            generator.writeNumberProperty("complete_offset", completeOffset);
+        });
+    }
+
+    private static void writeCallIds(JsonGenerator generator, List<String> callIds) {
+        generator.writeArrayPropertyStart("call_ids");
+        callIds.forEach(generator::writeString);
+        generator.writeEndArray();
     }
 
     @Override

@@ -18,6 +18,7 @@ import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The routes that only a gateway serves. */
 public final class GatewayRoutes {
@@ -38,6 +39,9 @@ public final class GatewayRoutes {
             .toList();
     /** A header, because a gateway of release 0.2.0 refuses an unknown query parameter during a rolling upgrade. */
     private static final String RESUME_HEADER = "Callswitch-Resume-Epoch";
+
+    /** A header, which a gateway of release 0.3.0 ignores. It would refuse a query parameter. */
+    private static final String BARRIERS_HEADER = "Callswitch-Barriers";
 
     private static final long MIN_HEARTBEAT_MILLIS = 100;
     private static final long MAX_HEARTBEAT_MILLIS = 60_000;
@@ -103,7 +107,14 @@ public final class GatewayRoutes {
                 new ConsumerIdentity(instanceId, attempt, exchange.getClientAddress(), standby, balanced, resumedEpoch);
         openStream(
                 exchange,
-                new StreamRequest.Durable(SubscriptionRoutes.parseKey(exchange).withPartition(partition), consumer));
+                new StreamRequest.Durable(
+                        SubscriptionRoutes.parseKey(exchange).withPartition(partition),
+                        consumer,
+                        parseClientBarriers(exchange)));
+    }
+
+    private static boolean parseClientBarriers(Exchange exchange) {
+        return parseChoice(BARRIERS_HEADER, exchange.getHeader(BARRIERS_HEADER), "gateway", "client");
     }
 
     /** Returns 0 if the request resumes no epoch. A browser's WebSocket can send only the query parameter. */
@@ -160,7 +171,11 @@ public final class GatewayRoutes {
 
     /** Returns whether the query parameter {@code name} is {@code alternative}. */
     private static boolean parseChoice(Exchange exchange, String name, String defaultValue, String alternative) {
-        String value = Objects.requireNonNullElse(exchange.getQueryParameter(name), defaultValue);
+        return parseChoice(name, exchange.getQueryParameter(name), defaultValue, alternative);
+    }
+
+    private static boolean parseChoice(String name, @Nullable String text, String defaultValue, String alternative) {
+        String value = Objects.requireNonNullElse(text, defaultValue);
         if (!value.equals(defaultValue) && !value.equals(alternative)) {
             throw Inputs.createInvalidRequest(
                     "\"%s\" must be \"%s\" or \"%s\".".formatted(name, defaultValue, alternative));

@@ -72,15 +72,19 @@ final class ConsumerSubscription {
 
     void sendAcknowledgment(ConsumerRecorder recorder, Acknowledgment acknowledgment, Runnable callback) {
         recordAcknowledgment(recorder, acknowledgment, false);
+        sendUnrecorded(acknowledgment, () -> {
+            recordAcknowledgment(recorder, acknowledgment, true);
+            callback.run();
+        });
+    }
+
+    void sendUnrecorded(Acknowledgment acknowledgment, Runnable callback) {
         callGateway(
                 (gateway, onResult) -> {
                     DeliveryLoop loop = gateway.getLoops().getFirst();
                     loop.getScheduler().execute(() -> loop.acknowledge(key, acknowledgment, onResult));
                 },
-                _ -> {
-                    recordAcknowledgment(recorder, acknowledgment, true);
-                    callback.run();
-                });
+                _ -> callback.run());
     }
 
     private static void recordAcknowledgment(

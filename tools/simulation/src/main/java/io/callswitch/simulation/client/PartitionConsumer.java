@@ -4,7 +4,6 @@ import io.callswitch.assembly.Node;
 import io.callswitch.checker.ConsumerRecorder;
 import io.callswitch.delivery.page.FeedEvent;
 import io.callswitch.delivery.stream.StreamRequest;
-import io.callswitch.delivery.subscription.Acknowledgment;
 import io.callswitch.feed.ConsumerIdentity;
 import io.callswitch.protocol.ErrorCode;
 import io.callswitch.protocol.Problem;
@@ -12,13 +11,13 @@ import io.callswitch.protocol.proto.Role;
 import io.callswitch.simulation.cluster.SimulatedCluster;
 import io.callswitch.simulation.cluster.SimulatedNode;
 import io.callswitch.testkit.Simulation;
-import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
-/** One instance's balanced consumer of one partition. It processes events in batches, and acknowledges each batch. */
+/** One instance's balanced consumer of one partition. */
 final class PartitionConsumer implements StreamConnection.Listener {
     private static final long MAX_FLUSH_DELAY_MICROS = 30_000;
 
@@ -28,10 +27,13 @@ final class PartitionConsumer implements StreamConnection.Listener {
     private final Store store;
     private final String instanceId;
     private final Runnable onExpired;
-    private final List<FeedEvent> batch = new ArrayList<>();
+    private final PartitionHandler handler;
 
     private @Nullable StreamConnection connection;
     private boolean holdsPartition;
+
+    /** Whether the next connection starts after {@link #position}, and {@link #handler} keeps its events, instead of at the cursor. */
+    private boolean resumesAtPosition;
 
     /** 0 until the current connection is ready. */
     private long consumerEpoch;
@@ -45,11 +47,15 @@ final class PartitionConsumer implements StreamConnection.Listener {
     static final class Store {
         final ConsumerSubscription subscription;
         final ConsumerRecorder recorder;
+        private final DelayingHandler.@Nullable Database database;
         private long highestEpoch;
 
-        Store(ConsumerSubscription subscription, ConsumerRecorder recorder) {
+        Store(ConsumerSubscription subscription, ConsumerRecorder recorder, boolean delaysCalls) {
             this.subscription = subscription;
             this.recorder = recorder;
+            database = delaysCalls
+                    ? new DelayingHandler.Database(recorder.createParallelRecorder(), new HashMap<>())
+                    : null;
         }
     }
 
@@ -61,6 +67,9 @@ final class PartitionConsumer implements StreamConnection.Listener {
         this.store = store;
         this.instanceId = instanceId;
         this.onExpired = onExpired;
+        handler = store.database == null
+                ? new BatchHandler(store.subscription, store.recorder)
+                : new DelayingHandler(store.subscription, store.database, simulation.getRandom());
         simulation.schedule(0, this::runTick);
     }
 
@@ -69,6 +78,11 @@ final class PartitionConsumer implements StreamConnection.Listener {
         if (connection != null) {
             connection.stallUntil(timeMicros);
         }
+    }
+
+    /** Drops the connection, and then reconnects with the partition. */
+    void resetConnection() {
+        disconnect();
     }
 
     void kill() {
@@ -85,16 +99,17 @@ final class PartitionConsumer implements StreamConnection.Listener {
     public void onReady(long newEpoch, long afterOffset) {
         if (newEpoch >= store.highestEpoch) {
             store.highestEpoch = newEpoch;
-            store.recorder.recordConnection(newEpoch, afterOffset);
+            handler.recordConnection(newEpoch, afterOffset);
         }
         holdsPartition = true;
+        resumesAtPosition = handler.delaysCalls();
         consumerEpoch = newEpoch;
         advancePosition(afterOffset);
     }
 
     @Override
     public void onEvent(FeedEvent event) {
-        batch.add(event);
+        handler.addEvent(event);
         advancePosition(event.getOffset());
     }
 
@@ -104,7 +119,14 @@ final class PartitionConsumer implements StreamConnection.Listener {
     }
 
     @Override
-    public void onAckRequested(long throughOffset) {
+    public void onBarriers(List<String> callIds, long completeOffset) {
+        handler.setBarriers(callIds, completeOffset);
+        simulation.schedule(simulation.getRandom().nextLong(MAX_FLUSH_DELAY_MICROS), this::processBatch);
+    }
+
+    @Override
+    public void onAckRequested(long throughOffset, List<String> callIds) {
+        handler.addAwaitedCalls(callIds);
         advancePosition(Math.max(position, throughOffset));
         simulation.schedule(simulation.getRandom().nextLong(MAX_FLUSH_DELAY_MICROS), this::processBatch);
     }
@@ -121,6 +143,9 @@ final class PartitionConsumer implements StreamConnection.Listener {
         disconnect();
         if (problem.code() == ErrorCode.CONSUMER_SUPERSEDED) {
             holdsPartition = false;
+        } else if (problem.code() == ErrorCode.CURSOR_CONFLICT && resumesAtPosition) {
+            // An acknowledgment has moved the cursor over events that another instance acknowledged by call.
+            resumesAtPosition = false;
         } else if (problem.code() == ErrorCode.CURSOR_EXPIRED
                 && cluster.getSettings().hasSmallFeedCap()) {
             onExpired.run();
@@ -144,23 +169,23 @@ final class PartitionConsumer implements StreamConnection.Listener {
         if (isFrozen() || consumerEpoch == 0 || consumerEpoch < store.highestEpoch) {
             return;
         }
-        batch.forEach(event -> store.recorder.recordEvent(event.getJson()));
-        batch.clear();
-        store.recorder.recordProgress(position);
-        store.subscription.sendAcknowledgment(
-                store.recorder, new Acknowledgment.ThroughOffset(consumerEpoch, position), () -> {});
+        handler.processEvents(consumerEpoch, position);
     }
 
     private void reconnect() {
         disconnect();
+        resumesAtPosition &= holdsPartition;
+        if (!resumesAtPosition) {
+            handler.dropEvents();
+        }
         SimulatedNode gateway = cluster.pickRandom(cluster.getNodes(Role.GATEWAY));
         Node node = gateway.findNode();
         if (node != null) {
             var identity = new ConsumerIdentity(
                     instanceId, ++attemptCount, "", /* standby= */ !holdsPartition, /* balanced= */ true);
             var request = new StreamRequest(
-                    new StreamRequest.Durable(store.subscription.getKey(), identity),
-                    OptionalLong.empty(),
+                    new StreamRequest.Durable(store.subscription.getKey(), identity, handler.delaysCalls()),
+                    resumesAtPosition ? OptionalLong.of(position) : OptionalLong.empty(),
                     SimulatedConsumer.HEARTBEAT_MICROS);
             extendDeadline();
             connection = new StreamConnection(
@@ -178,7 +203,6 @@ final class PartitionConsumer implements StreamConnection.Listener {
         }
         connection = null;
         consumerEpoch = 0;
-        batch.clear();
     }
 
     private boolean isFrozen() {

@@ -35,13 +35,16 @@ public final class PartitionedApplication {
         createSubscription();
     }
 
-    /** Freezes a random instance, or replaces it by a new one. */
+    /** Freezes a random instance, resets its connections, or replaces it by a new one. */
     public void disturbInstance() {
         if (instances.isEmpty()) {
             return;
         }
         int index = cluster.getRandom().nextInt(instances.size());
-        if (cluster.getRandom().nextInt(3) == 0) {
+        int choice = cluster.getRandom().nextInt(4);
+        if (choice == 0) {
+            instances.get(index).forEach(PartitionConsumer::resetConnection);
+        } else if (choice == 1) {
             long untilMicros =
                     cluster.getSimulation().getNowMicros() + cluster.getRandom().nextLong(MAX_FREEZE_MICROS);
             instances.get(index).forEach(consumer -> consumer.freezeUntil(untilMicros));
@@ -71,14 +74,15 @@ public final class PartitionedApplication {
     }
 
     private void startConsuming(Subscription created) {
+        boolean delaysCalls = partitioning.causal() && cluster.getRandom().nextBoolean();
         for (int index = 0; index < partitioning.count(); index++) {
             var partition =
                     new SubscriptionPartition(created.key().name(), index, partitioning.count(), partitioning.causal());
             stores.add(new PartitionConsumer.Store(
                     new ConsumerSubscription(cluster, network, created.key().withPartition(index)),
                     cluster.getChecker()
-                            .addPartition(
-                                    partition, SimulatedConsumer.toCheckedFilter(filter), created.ackedOffset())));
+                            .addPartition(partition, SimulatedConsumer.toCheckedFilter(filter), created.ackedOffset()),
+                    delaysCalls));
         }
         for (int count = cluster.getRandom().nextInt(1, 4); count > 0; count--) {
             startInstance();

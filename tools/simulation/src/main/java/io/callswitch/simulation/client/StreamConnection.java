@@ -92,8 +92,13 @@ final class StreamConnection implements StreamSink {
     }
 
     @Override
-    public void sendAckRequest(long throughOffset) {
-        sendMessage(() -> listener.onAckRequested(throughOffset));
+    public void sendAckRequest(long throughOffset, List<String> callIds) {
+        sendMessage(() -> listener.onAckRequested(throughOffset, callIds));
+    }
+
+    @Override
+    public void sendBarriers(List<String> callIds, long completeOffset) {
+        sendMessage(() -> listener.onBarriers(callIds, completeOffset));
     }
 
     @Override
@@ -150,7 +155,9 @@ final class StreamConnection implements StreamSink {
 
         default void onStandby() {}
 
-        default void onAckRequested(long throughOffset) {}
+        default void onAckRequested(long throughOffset, List<String> callIds) {}
+
+        default void onBarriers(List<String> callIds, long completeOffset) {}
 
         default void onReleaseRequested() {}
 

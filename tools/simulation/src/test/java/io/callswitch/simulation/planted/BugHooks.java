@@ -68,6 +68,10 @@ public final class BugHooks {
         return acknowledged || isActive(PlantedBug.RELEASE_BARRIER_EARLY);
     }
 
+    public static boolean assumeCleared(boolean cleared) {
+        return cleared || isActive(PlantedBug.OMIT_BARRIER_FROM_LIST);
+    }
+
     /** Only followers read payloads, so the owner still knows every request id until it fails. */
     public static ByteString dropOutcome(ByteString payload) {
         return isActive(PlantedBug.FORGET_REQUEST_IDS_ON_FAILOVER)

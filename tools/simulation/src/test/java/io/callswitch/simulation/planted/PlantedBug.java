@@ -42,7 +42,11 @@ public enum PlantedBug {
     RELEASE_BARRIER_EARLY(
             "PARTITION_BEFORE_ANCESTOR",
             List.of(CRASH),
-            Site.afterCall("delivery.Barriers", "containsOffset", "assumeAcknowledged")),
+            Site.afterCall("delivery.partition.Barriers", "containsOffset", "assumeAcknowledged")),
+    OMIT_BARRIER_FROM_LIST(
+            "PARTITION_BEFORE_ANCESTOR",
+            List.of(CRASH),
+            Site.afterCall("delivery.partition.ClientBarriers", "isCleared", "assumeCleared")),
     COMPACT_FEED_BEFORE_SEGMENT_SYNC(
             "lost the same committed events",
             List.of(CLUSTER_POWER_LOSS),
