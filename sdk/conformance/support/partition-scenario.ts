@@ -57,6 +57,8 @@ export async function runPartitionScenario(http: CheckedHttp, channels: CheckedC
   await standbys[streams.indexOf(released)]!.waitForMessage({ type: "ready" });
   await http.sendRequest("deleteSubscription", { parameters });
 
+  // A standby of the deleted subscription could take a new one of the same name.
+  parameters.name = "parallel";
   await http.sendRequest("createSubscription", { parameters, body: { partitions: 2 } });
   const [target, source] = await connectInstance("parallel", { "Callswitch-Barriers": "client" });
   const other_call_id = await createCall(1);

@@ -34,7 +34,7 @@ public enum PlantedBug {
     UNLOCK_JOIN_SOURCE_ON_TIMER(
             "EVENT_AFTER_JOIN|Stale read",
             List.of(CRASH_DURING_JOIN, DISTURBED_CHANNEL),
-            Site.beforeCall("shard.owner.JoinParticipant", "sendToOwner", "abortOwnLock")),
+            Site.beforeCall("shard.owner.join.JoinParticipant", "sendToOwner", "abortOwnLock")),
     RELEASE_JOIN_EARLY(
             "JOIN_BEFORE_SOURCE",
             List.of(PARTITION, CRASH),
