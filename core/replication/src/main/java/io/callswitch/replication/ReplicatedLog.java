@@ -21,7 +21,7 @@ public interface ReplicatedLog {
     void requestResumeCallback();
 
     /**
-     * Appends a copy of a payload and returns its index. {@link #canPropose} must be true. The payload is committed if that index
+     * Appends a copy of a payload and returns its index. {@link #isLeader} must be true, and the caller stops soon after {@link #canPropose} is false. The payload is committed if that index
      * is applied before {@link StateMachine#onLeadershipLost}.
      */
     long propose(ByteString payload);

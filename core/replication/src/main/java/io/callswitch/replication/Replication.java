@@ -2,12 +2,11 @@ package io.callswitch.replication;
 
 import java.util.Collection;
 import java.util.List;
-import java.util.function.IntConsumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** All Raft groups of one node, and what its heartbeats tell it about the other nodes. */
-public interface Replication {
+public interface Replication extends LeaderView {
     /** Checks the disk against its witnesses and then opens the stored groups, after this call has returned. */
     void start(StateMachine.Factory factory);
 
@@ -20,16 +19,6 @@ public interface Replication {
 
     /** Returns the local replicas in a deterministic order. */
     Collection<? extends ReplicatedLog> getLogs();
-
-    /** Returns the reachable node believed to lead a group, also one with no local replica. It may be out of date. */
-    @Nullable
-    String getLeaderId(int groupId);
-
-    /**
-     * Adds a listener that gets the group id whenever the result of {@link #getLeaderId}, or its term, changes, and again
-     * once that leader's state machine takes input.
-     */
-    void addLeaderListener(IntConsumer listener);
 
     /** Returns whether this node and {@code nodeId} have recently received each other's heartbeats. True for the local node. */
     boolean isReachable(String nodeId);
@@ -53,9 +42,6 @@ public interface Replication {
 
     /** Like {@link #isReady()}, but a replica that satisfies {@code isExempt} need not have caught up. */
     boolean isReady(Predicate<ReplicatedLog> isExempt);
-
-    /** Returns the time since the Unix epoch. It is right while a majority of the reachable nodes' wall clocks are. */
-    long getClusterTimeMicros();
 
     /** Estimates what {@link #getClusterTimeMicros} returns on {@code nodeId} now, to measure a latency with no skew. Thread-safe. */
     long estimateClusterTimeMicros(String nodeId);

@@ -41,6 +41,14 @@ public interface StateMachine {
     default void onProposalsResumed() {}
 
     /**
+     * Called when a transfer has made {@link ReplicatedLog#canPropose} false. A state machine that proposes from another thread runs
+     * {@code callback} once its last proposal is appended, so that the transfer leaves none with an unknown outcome.
+     */
+    default void stopProposals(Runnable callback) {
+        callback.run();
+    }
+
+    /**
      * Returns whether the log through {@code index} may be dropped. A snapshot captured at {@code index} is neither
      * saved nor sent until then, so every replica holds the entries that the state machine still has to read.
      */

@@ -3,7 +3,7 @@ package io.callswitch.runtime;
 /**
  * Samples the free space of a node's disk, and keeps a reserve of it. The node refuses new work once it reaches the
  * reserve. The first half of the reserve lets accepted work finish, and the second holds the snapshots and checkpoints
- * that must be written before anything can be deleted.
+ * that must be written before anything can be deleted. Any thread may read it.
  */
 public final class DiskBudget {
     private static final long SAMPLE_INTERVAL_MICROS = 250_000;
@@ -17,7 +17,7 @@ public final class DiskBudget {
     private final Scheduler scheduler;
     private final Disk disk;
     private final Worker worker;
-    private Sample sample;
+    private volatile Sample sample;
 
     /** Blocks for the first sample. */
     public DiskBudget(Environment environment) {

@@ -1,5 +1,6 @@
 package io.callswitch.runtime;
 
+import java.util.List;
 import java.util.function.IntConsumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
@@ -92,6 +93,14 @@ public interface Scheduler {
      */
     default Worker createInlineWorker(String name) {
         return createWorker(name);
+    }
+
+    /**
+     * Creates as many logical threads as this process devotes to work that divides into independent parts. They have no sockets, and
+     * may run at the same time as this thread and as each other. A round of this thread waits briefly for the tasks that it gave them.
+     */
+    default List<Scheduler> createChildLoops(String name) {
+        return List.of(this);
     }
 
     /** Creates a thread for blocking or long work, whose callbacks run on this scheduler. */

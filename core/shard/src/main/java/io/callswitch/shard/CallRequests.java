@@ -88,7 +88,11 @@ public final class CallRequests {
                 result -> {
                     boolean offline = result instanceof Result.Failure<CallView>(Problem problem)
                             && problem.code() == ErrorCode.CALL_OFFLINE;
-                    callback.accept(offline ? Result.of(toView(channel.readLocalReplica(targetId), true)) : result);
+                    if (offline) {
+                        channel.readLocalReplica(targetId, read -> callback.accept(Result.of(toView(read, true))));
+                    } else {
+                        callback.accept(result);
+                    }
                 });
     }
 

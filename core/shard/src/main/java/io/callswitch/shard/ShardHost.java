@@ -2,47 +2,54 @@ package io.callswitch.shard;
 
 import io.callswitch.protocol.CallIds;
 import io.callswitch.protocol.ClusterView;
-import io.callswitch.protocol.proto.DirectiveAck;
-import io.callswitch.protocol.proto.ProgressReport;
-import io.callswitch.protocol.proto.ShardOwnership;
-import io.callswitch.protocol.wire.WireWriter;
 import io.callswitch.replication.ReplicatedLog;
 import io.callswitch.replication.Replication;
 import io.callswitch.replication.StateMachine;
 import io.callswitch.runtime.DiskBudget;
 import io.callswitch.runtime.Environment;
+import io.callswitch.runtime.LatencyHistogram;
 import io.callswitch.runtime.Metrics;
 import io.callswitch.runtime.Scheduler;
-import io.callswitch.shard.owner.ActionClock;
-import io.callswitch.shard.owner.OwnerCounters;
-import io.callswitch.shard.owner.ShardOwner;
+import io.callswitch.shard.ShardLoop.Figures;
+import io.callswitch.shard.loop.ClusterMirror;
+import io.callswitch.shard.loop.LoopLink;
+import io.callswitch.shard.loop.LoopMetrics;
+import io.callswitch.shard.loop.LoopNetworks;
+import io.callswitch.shard.loop.ShardProxy;
 import io.callswitch.shard.owner.ShardReplica;
-import io.callswitch.shard.owner.ShardStages;
-import io.callswitch.shard.owner.SwitchContext;
 import io.callswitch.shard.owner.budget.NodeBudget;
-import io.callswitch.shard.owner.join.JoinChannel;
 import io.callswitch.shard.proto.CallRead;
-import io.callswitch.shard.proto.TrunkProgress;
-import io.callswitch.shard.publication.FeedChannel;
 import io.callswitch.shard.routing.Attempt;
 import io.callswitch.shard.routing.LocalShards;
 import io.callswitch.shard.routing.Reply;
-import io.callswitch.shard.state.ShardState;
+import io.callswitch.shard.routing.ShardRequest;
+import io.callswitch.shard.trunk.SignalRouter;
 import io.callswitch.shard.trunk.TrunkEndpoint;
+import io.callswitch.shard.trunk.TrunkMessageSplitter;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
-/** The switch role of one node: creates its shards' state machines, and dispatches messages and ticks to their owners. */
+/**
+ * The switch role of one node, on its core thread. The shards' logs are replicated there, and their state machines run on
+ * {@link ShardLoop}s. No stored or sent data depends on the number of loops. See journal/decisions/shard-loops.md.
+ */
 public final class ShardHost implements StateMachine.Factory {
-    private static final int INITIAL_BUFFER_BYTES = 2048;
+    /** 2^32 over the golden ratio. */
+    private static final int SHARD_HASH_MULTIPLIER = 0x9E3779B9;
 
-    private final SwitchContext node;
-    private final Int2ObjectMap<ShardReplica> replicas = new Int2ObjectLinkedOpenHashMap<>();
-    private final Int2ObjectMap<ShardOwner> owners = new Int2ObjectLinkedOpenHashMap<>();
-    private boolean serving;
+    private final Replication replication;
+    private final DiskBudget diskBudget;
+    private final LoopNetworks networks;
+    private final List<Loop> loops = new ArrayList<>();
+    private final Int2ObjectMap<ShardProxy> proxies = new Int2ObjectLinkedOpenHashMap<>();
+
+    /** Only the tasks that are posted to {@code link} may use the mutable state of {@code shards}. */
+    private record Loop(LoopLink link, ClusterMirror cluster, ShardLoop shards) {}
 
     public ShardHost(
             Environment environment,
@@ -51,222 +58,193 @@ public final class ShardHost implements StateMachine.Factory {
             CallRequests requests,
             DiskBudget diskBudget,
             ShardSettings settings) {
-        Scheduler scheduler = environment.scheduler();
-
-        var actionClock = new ActionClock(scheduler, replication);
-        node = new SwitchContext(
-                environment.nodeId(),
-                scheduler,
-                replication,
-                cluster,
-                environment.network().getFormats(),
-                settings,
-                new OwnerCounters(environment, replication),
-                new WireWriter(INITIAL_BUFFER_BYTES),
-                new WireWriter(INITIAL_BUFFER_BYTES),
-                new ShardStages(scheduler, actionClock),
-                actionClock,
-                new JoinChannel(
-                        environment,
-                        replication,
-                        (senderId, message) ->
-                                runOnOwner(message.shard(), owner -> owner.handleJoinMessage(senderId, message))),
-                new TrunkEndpoint(
-                        environment, replication, cluster, requests.getRouter(), settings, new TrunkDispatcher()),
-                new FeedChannel(
-                        environment,
-                        replication,
-                        progress -> runOnOwner(progress.getShard(), owner -> owner.handleProgress(progress)),
-                        request -> runOnOwner(request.getShard(), owner -> owner.handleReconciliation(request))),
-                new NodeBudget(environment, cluster, settings.limits(), diskBudget));
+        this.replication = replication;
+        this.diskBudget = diskBudget;
+        this.networks = new LoopNetworks(environment);
+        List<Scheduler> schedulers = environment.scheduler().createChildLoops("shards");
+        networks.registerSplitter(
+                TrunkEndpoint.CHANNEL,
+                new TrunkMessageSplitter(environment.nodeId(), schedulers.size(), this::selectLoopIndex));
+        var metrics = new LoopMetrics(environment.metrics());
+        var budget = new NodeBudget(environment, schedulers.size(), settings.limits(), diskBudget);
+        var commitLatency = new LatencyHistogram();
+        for (Scheduler scheduler : schedulers) {
+            var link = new LoopLink(environment.scheduler(), scheduler);
+            var mirror = new ClusterMirror(
+                    link, replication, cluster, environment.network().getFormats());
+            var loopEnvironment = new Environment(
+                    environment.nodeId(),
+                    scheduler,
+                    networks.addLoop(link, mirror.getFormats()),
+                    environment.disk(),
+                    metrics);
+            SignalRouter router = (request, callback) -> link.postToCore(() ->
+                    requests.getRouter().submitRequest(/* applicationKey= */ 0, request, link.callOnLoop(callback)));
+            loops.add(new Loop(
+                    link,
+                    mirror,
+                    new ShardLoop(loops.size(), loopEnvironment, mirror, router, budget, commitLatency, settings)));
+        }
         requests.setLocalShards(new AttemptDispatcher());
-        cluster.addChangeListener(this::updateServing);
-        replication.addLeaderListener(groupId -> owners.values().forEach(owner -> owner.handleLeaderChange(groupId)));
-        scheduler.scheduleRepeating(settings.tickMicros(), this::checkTimeouts);
-        registerGauges(environment.metrics());
+        environment.scheduler().scheduleRepeating(settings.tickMicros(), this::postChanges);
+        environment
+                .metrics()
+                .registerHistogram(
+                        "shard_commit_latency_seconds",
+                        "Time from an event's creation until its owner has committed its entry.",
+                        commitLatency);
+        registerMetrics(environment.metrics());
     }
 
     @Override
     public StateMachine createStateMachine(ReplicatedLog log) {
-        var replica = new ShardReplica(node, log, new ReplicaListener());
-        replicas.put(log.getGroupId(), replica);
-        return replica;
+        int shard = log.getGroupId();
+        Loop loop = selectLoop(shard);
+        var proxy = new ShardProxy(
+                loop.link(),
+                log,
+                replication.getRecovery(),
+                diskBudget,
+                loop.shards()::createStateMachine,
+                () -> proxies.remove(shard));
+        proxies.put(shard, proxy);
+        return proxy;
     }
 
     /** Returns the number of active calls in the shards that this node leads. */
-    public int getOwnedCallCount() {
-        return owners.values().stream().mapToInt(ShardOwner::getCallCount).sum();
+    public long getOwnedCallCount() {
+        return sumFigures(Figures::ownedCallCount);
     }
 
     /** Returns the number of led shards that do not serve until they are reconciled with the feed. */
     public int getRecoveringShardCount() {
-        return (int) owners.values().stream().filter(ShardOwner::isRecovering).count();
+        return (int) proxies.values().stream()
+                .filter(proxy -> proxy.isLeader() && proxy.isRecovering())
+                .count();
     }
 
     /** Returns whether any replica's shard has yet to finish a recovery. */
     public boolean hasRecoveringReplica() {
-        return replicas.values().stream().anyMatch(ShardReplica::isRecovering);
+        return proxies.values().stream().anyMatch(ShardProxy::isRecovering);
     }
 
-    /** Returns the delay that all trunks observe at this node. */
+    /** Returns the delay that all trunks observe at this node's slowest loop. */
     public long getTrunkDelayMicros() {
-        return node.trunks().getMinRoundTripMicros();
+        return findMaximum(shards -> shards.getFigures().trunkDelayMicros());
     }
 
-    public int getOwnedShardCount() {
-        return owners.size();
+    /** Only a simulation, which has one real thread, may use the result. */
+    @Nullable
+    ShardReplica findReplica(int shard) {
+        return selectLoop(shard).shards().findReplica(shard);
     }
 
-    private void registerGauges(Metrics metrics) {
+    /** A node leads shards at a fixed stride, and this hash spreads those evenly too. */
+    private int selectLoopIndex(int shard) {
+        return (int) ((Integer.toUnsignedLong(shard * SHARD_HASH_MULTIPLIER) * loops.size()) >>> Integer.SIZE);
+    }
+
+    private Loop selectLoop(int shard) {
+        return loops.get(selectLoopIndex(shard));
+    }
+
+    private void postChanges() {
+        networks.updatePeers();
+        loops.forEach(loop -> loop.cluster().postChanges());
+        proxies.values().forEach(ShardProxy::postStatus);
+    }
+
+    private void registerMetrics(Metrics metrics) {
         metrics.registerGauge(
                 "owned_calls", "Active calls in the shards that this node leads.", this::getOwnedCallCount);
-        metrics.registerGauge("owned_shards", "Shards that this node leads.", this::getOwnedShardCount);
+        metrics.registerGauge(
+                "owned_shards",
+                "Shards that this node leads.",
+                () -> proxies.values().stream()
+                        .filter(ShardProxy::isLeader)
+                        .toList()
+                        .size());
         metrics.registerGauge(
                 "offline_calls",
                 "Active calls in this node's replicas while it is cut off from the majority.",
-                () -> node.cluster().isOnline()
-                        ? 0
-                        : sumReplicas(state -> state.getCalls().getActiveCalls().size()));
+                () -> sumFigures(Figures::offlineCallCount));
         metrics.registerGauge(
                 "shard_backlog_bytes",
                 "Events in this node's replicas that the feed is not known to have.",
-                () -> sumReplicas(state -> state.getBacklog().getSizeBytes()));
+                () -> sumFigures(Figures::backlogBytes));
         metrics.registerGauge(
                 "shard_outcome_bytes",
                 "Stored command outcomes in this node's replicas.",
-                () -> sumReplicas(state -> state.getCalls().getOutcomeBytes()));
+                () -> sumFigures(Figures::outcomeBytes));
         metrics.registerGauge(
                 "shard_creation_ids",
                 "Stored creation ids in this node's replicas.",
-                () -> sumReplicas(state -> state.getCreations().getEntryCount()));
+                () -> sumFigures(Figures::creationIdCount));
         metrics.registerGauge(
                 "shard_locked_calls",
                 "Calls in this node's replicas that wait for a join's decision.",
-                () -> sumReplicas(state -> state.getLocks().size()));
+                () -> sumFigures(Figures::lockedCallCount));
+        // Every loop observes each of these events.
+        metrics.registerCounter(
+                "trunk_timeouts",
+                "Trunks that sent no message within their timeout.",
+                () -> findMaximum(shards -> shards.getTrunks().getTimeoutCount()));
+        metrics.registerCounter(
+                "trunk_reconciliations",
+                "Connections and restarts of trunks.",
+                () -> findMaximum(shards -> shards.getTrunks().getReconciliationCount()));
     }
 
-    private double sumReplicas(ToLongFunction<ShardState> getValue) {
-        return (double) replicas.values().stream()
-                .map(ShardReplica::getState)
+    private long sumFigures(ToLongFunction<Figures> getValue) {
+        return loops.stream()
+                .map(loop -> loop.shards().getFigures())
                 .mapToLong(getValue)
                 .sum();
     }
 
-    private void dispatchAttempt(Attempt attempt) {
-        ShardOwner owner = owners.get(attempt.getRequest().getShard());
-        if (owner == null || !node.isServing() || owner.isRecovering()) {
-            attempt.sendRedirect();
-        } else if (attempt.getRequest().isProbe()) {
-            attempt.sendReply(Reply.SERVING);
-        } else {
-            owner.handleAttempt(attempt);
-        }
-    }
-
-    private void runOnOwner(int shard, Consumer<ShardOwner> action) {
-        ShardOwner owner = owners.get(shard);
-        if (owner != null) {
-            action.accept(owner);
-        }
-    }
-
-    private void updateServing() {
-        if (serving == node.isServing()) {
-            return;
-        }
-        serving = node.isServing();
-        if (serving) {
-            node.trunks().announceOwnership();
-        } else {
-            owners.values().forEach(ShardOwner::redirectWaitingRequests);
-        }
-    }
-
-    private void checkTimeouts() {
-        updateServing();
-        node.budget().updateStatus(replicas.values(), node.joins());
-        long nowMicros = node.scheduler().getMonotonicMicros();
-        node.trunks().renewDirectiveCapacity();
-        owners.values().forEach(owner -> owner.checkTimeouts(nowMicros));
-        node.trunks().checkTimeouts();
-        replicas.values().forEach(replica -> replica.checkTimeout(nowMicros));
-        node.stages().requestFollowerApply();
-    }
-
-    private final class ReplicaListener implements ShardReplica.Listener {
-        @Override
-        public void onOwnerChanged(int shard, @Nullable ShardOwner owner) {
-            if (owner == null) {
-                owners.remove(shard);
-            } else {
-                owners.put(shard, owner);
-                node.trunks().announceOwnership();
-            }
-        }
-
-        @Override
-        public void onReplicaRemoved(int shard) {
-            replicas.remove(shard);
-        }
+    private long findMaximum(ToLongFunction<ShardLoop> getValue) {
+        return loops.stream().map(Loop::shards).mapToLong(getValue).max().orElseThrow();
     }
 
     private final class AttemptDispatcher implements LocalShards {
         @Override
         public void handleAttempt(Attempt attempt) {
-            dispatchAttempt(attempt);
+            Loop loop = selectLoop(attempt.getRequest().getShard());
+            loop.link().postToLoop(new PostedAttempt(loop, attempt));
         }
 
         @Override
-        public @Nullable CallRead readReplica(String targetId) {
-            ShardReplica replica = replicas.get(CallIds.parseShard(targetId));
-            return replica == null ? null : replica.readCall(targetId);
+        public void readReplica(String targetId, Consumer<@Nullable CallRead> callback) {
+            int shard = CallIds.parseShard(targetId);
+            Loop loop = selectLoop(shard);
+            loop.link().postToLoop(() -> {
+                ShardReplica replica = loop.shards().findReplica(shard);
+                CallRead read = replica == null ? null : replica.readCall(targetId);
+                loop.link().postToCore(() -> callback.accept(read));
+            });
         }
     }
 
-    private final class TrunkDispatcher implements TrunkEndpoint.Owners {
+    /** Runs {@code attempt} on {@code loop}, and returns its reply to the core thread. */
+    private record PostedAttempt(Loop loop, Attempt attempt) implements Attempt, Runnable {
         @Override
-        public ShardOwnership getOwnership() {
-            var ownership = ShardOwnership.newBuilder();
-            if (node.isServing()) {
-                owners.forEach((shard, owner) -> ownership.addShards(shard).addEpochs(owner.getEpoch()));
-            }
-            return ownership.build();
+        public void run() {
+            loop.shards().dispatchAttempt(this);
         }
 
         @Override
-        public void handleAttempt(Attempt attempt) {
-            dispatchAttempt(attempt);
+        public ShardRequest getRequest() {
+            return attempt.getRequest();
         }
 
         @Override
-        public void handleAck(String trunk, DirectiveAck ack) {
-            runOnOwner(
-                    CallIds.parseShard(ack.getCallId()),
-                    owner -> owner.getTrunkLegs().handleAck(trunk, ack));
+        public void sendReply(Reply reply) {
+            loop.link().postToCore(() -> attempt.sendReply(reply));
         }
 
         @Override
-        public void reconcileLegs(String trunk) {
-            owners.values().forEach(owner -> owner.getTrunkLegs().reconcileLegs(trunk::equals));
-        }
-
-        @Override
-        public void handleProgress(TrunkProgress progress, ProgressReport report) {
-            if (report.getRequest().getCallId().isEmpty()) {
-                owners.values().forEach(owner -> owner.handleTrunkProgress(progress, report));
-            } else {
-                // An overloaded node asks about thousands of calls a second, and each report concerns one shard.
-                runOnOwner(report.getRequest().getShard(), owner -> owner.handleTrunkProgress(progress, report));
-            }
-        }
-
-        @Override
-        public boolean endLegs(String trunk, boolean includesRinging) {
-            boolean complete = true;
-            for (ShardOwner owner : owners.values()) {
-                complete &= owner.getTrunkLegs().endLegsOfTrunk(trunk, includesRinging);
-            }
-            return complete;
+        public void sendRedirect() {
+            loop.link().postToCore(attempt::sendRedirect);
         }
     }
 }

@@ -21,7 +21,7 @@ class CommittedEntryTest {
     private final TestCluster cluster = new TestCluster();
     private final String callId = cluster.createCallIn(0).getCallId();
     private final TestNode owner = cluster.getNode(cluster.getOwnerId(0));
-    private final ShardReplica replica = owner.replicas.get(0);
+    private final ShardReplica replica = owner.host.findReplica(0);
     private long committedSequence = getSequence(replica.getState());
 
     @BeforeEach

@@ -91,7 +91,7 @@ final class TestCluster {
     }
 
     ShardState getOwnerState(int shard) {
-        return getNode(getOwnerId(shard)).replicas.get(shard).applyDeferredEntries();
+        return getNode(getOwnerId(shard)).host.findReplica(shard).applyDeferredEntries();
     }
 
     void awaitOwners() {
@@ -250,7 +250,7 @@ final class TestCluster {
                 5 * SECOND);
         ByteString expectedSnapshot = getOwnerState(shard).captureSnapshot().get();
         for (TestNode member : members) {
-            ShardState state = member.replicas.get(shard).applyDeferredEntries();
+            ShardState state = member.host.findReplica(shard).applyDeferredEntries();
             assertThat(state.getLocks()).isEmpty();
             assertThat(state.getDecisions()).isEmpty();
             assertThat(state.getBacklog().getSizeBytes()).isZero();

@@ -12,13 +12,10 @@ import io.callswitch.replication.ReplicationSettings;
 import io.callswitch.runtime.DiskBudget;
 import io.callswitch.runtime.Environment;
 import io.callswitch.runtime.PeerFormats;
-import io.callswitch.shard.owner.ShardReplica;
 import io.callswitch.storage.StorageSettings;
 import io.callswitch.storage.WalStorage;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 
 /** One process with real storage and replication. It stands in for the controller as its own cluster view. */
 final class TestNode implements ClusterView {
@@ -26,7 +23,7 @@ final class TestNode implements ClusterView {
     final CallRequests requests;
     final ShardHost host;
     final PeerFormats formats;
-    final Map<Integer, ShardReplica> replicas = new TreeMap<>();
+
     private final List<Runnable> listeners = new ArrayList<>();
     private ClusterSettings clusterSettings;
     private boolean draining;
@@ -50,8 +47,7 @@ final class TestNode implements ClusterView {
             if (!Groups.isShard(log.getGroupId())) {
                 return new TestFeed.EmptyStateMachine();
             }
-            replicas.put(log.getGroupId(), (ShardReplica) host.createStateMachine(log));
-            return replicas.get(log.getGroupId());
+            return host.createStateMachine(log);
         });
     }
 

@@ -95,6 +95,7 @@ final class NodeServer implements AutoCloseable {
         NodeConfig.Threads threads = config.threads();
 
         core = EventLoopScheduler.startWithRounds("core", threads.toRoundIntervals(), fatalErrorHandler);
+        core.setChildLoopCount(threads.shardLoopCount());
         if (config.roles().contains(NodeRole.GATEWAY)) {
             for (int number = 1; number <= threads.deliveryCount(); number++) {
                 deliverySchedulers.add(core.startUpstreamThread("delivery-" + number));
@@ -282,6 +283,10 @@ final class NodeServer implements AutoCloseable {
                 commandLatency.all());
         metrics.registerGauge(
                 "http_connections", "Open client connections, including streams.", server::getConnectionCount);
+        metrics.registerGauge(
+                "shard_threads",
+                "Threads that run the shards, or 0 while the core thread does.",
+                core::getChildThreadCount);
         metrics.registerGauge("http_max_connections", "The limit on client connections.", () -> maxConnections);
         metrics.register(Metrics.Type.COUNTER, "scheduler_cycles", "Event loop cycles.", List.of("thread"), samples -> {
             samples.add((double) core.getCycleCount(), core.getName());

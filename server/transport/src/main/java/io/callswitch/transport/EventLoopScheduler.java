@@ -53,7 +53,18 @@ public final class EventLoopScheduler implements Scheduler, AutoCloseable {
     private final ParallelRunner parallelRunner;
     private final List<ThreadWorker> workers = new CopyOnWriteArrayList<>();
     private volatile @Nullable InlineWorker inlineWorker;
+    private volatile @Nullable ChildLoops childLoops;
+    private volatile int childLoopCount = 1;
     private volatile long cycleCount;
+    private Release pendingRelease = Release.NONE;
+    private long releaseDeadlineMicros;
+
+    /** The output that waits for the child loops. */
+    private enum Release {
+        NONE,
+        ROUND,
+        LATE
+    }
 
     private EventLoopScheduler(
             String name,
@@ -139,8 +150,14 @@ public final class EventLoopScheduler implements Scheduler, AutoCloseable {
         return now.getEpochSecond() * 1_000_000 + now.getNano() / 1000;
     }
 
+    /** {@inheritDoc} With child loops, it is the time of the busiest of all their threads and this one. */
     @Override
     public long getBusyMicros() {
+        ChildLoops loops = childLoops;
+        return loops == null ? getOwnBusyMicros() : loops.getBusiestMicros(getOwnBusyMicros());
+    }
+
+    long getOwnBusyMicros() {
         return eventLoop.getBusyTimer().getBusyNanos() / 1000;
     }
 
@@ -274,9 +291,35 @@ public final class EventLoopScheduler implements Scheduler, AutoCloseable {
         flushTasks.add(task);
     }
 
+    /** Sets the size of the result of {@link #createChildLoops}. */
+    public void setChildLoopCount(int count) {
+        childLoopCount = count;
+    }
+
+    /** Returns the number of threads that now run the child loops, or 0 if this one does. */
+    public int getChildThreadCount() {
+        ChildLoops loops = childLoops;
+        return loops == null ? 0 : loops.getThreadCount();
+    }
+
+    /** {@inheritDoc} Call it once, on this thread. */
+    @Override
+    public List<Scheduler> createChildLoops(String name) {
+        if (childLoops != null) {
+            throw new IllegalStateException("Scheduler " + this.name + " already has child loops");
+        }
+        var loops = new ChildLoops(this, name, childLoopCount);
+        childLoops = loops;
+        return loops.getLoops();
+    }
+
     @Override
     public Worker createWorker(String name) {
-        var worker = new ThreadWorker(name, this);
+        return createWorker(name, this);
+    }
+
+    Worker createWorker(String name, Scheduler callbackScheduler) {
+        var worker = new ThreadWorker(name, this, callbackScheduler);
         workers.add(worker);
         return worker;
     }
@@ -296,6 +339,10 @@ public final class EventLoopScheduler implements Scheduler, AutoCloseable {
     @Override
     public void close() {
         eventLoop.shutdownGracefully(0, 0, TimeUnit.SECONDS).syncUninterruptibly();
+        ChildLoops loops = childLoops;
+        if (loops != null) {
+            loops.close();
+        }
         workers.forEach(ThreadWorker::close);
         parallelRunner.close();
         InlineWorker worker = inlineWorker;
@@ -328,12 +375,18 @@ public final class EventLoopScheduler implements Scheduler, AutoCloseable {
         eventLoop.pollSockets(getWaitDeadlineMicros());
         eventLoop.runTasks();
         runAll(cycleEndTasks);
-        if (pacer.tryStartRound()) {
-            runRound();
-        } else if (barrier.needsLateRelease()) {
-            releaseOutput(/* late= */ true);
+        if (pendingRelease == Release.NONE) {
+            if (pacer.tryStartRound()) {
+                readClients();
+                startRelease(Release.ROUND);
+            } else if (barrier.needsLateRelease()) {
+                startRelease(Release.LATE);
+            }
         }
-        if (barrier.tryPass()) {
+        if (pendingRelease != Release.NONE && canRelease()) {
+            releaseOutput();
+        }
+        if (pendingRelease == Release.NONE && barrier.tryPass()) {
             finishCycle();
             runAll(roundSyncTasks);
         }
@@ -344,28 +397,57 @@ public final class EventLoopScheduler implements Scheduler, AutoCloseable {
 
     private long getWaitDeadlineMicros() {
         InlineWorker worker = inlineWorker;
-        if ((worker != null && worker.canStartTask()) || (!roundSyncTasks.isEmpty() && barrier.isOpen())) {
+        if (worker != null && worker.canStartTask()) {
+            return getMonotonicMicros();
+        }
+        if (pendingRelease != Release.NONE) {
+            return canRelease() ? getMonotonicMicros() : releaseDeadlineMicros;
+        }
+        if (!roundSyncTasks.isEmpty() && barrier.isOpen()) {
             return getMonotonicMicros();
         }
         return Math.min(pacer.getDeadlineMicros(), barrier.getDeadlineMicros());
     }
 
-    private void runRound() {
+    private void readClients() {
         if (pacer.isPaced()) {
             finishCycle();
             barrier.setPhase(RoundBarrier.Phase.READING);
-            eventLoop.getPoller().pollPacedSet();
+            ChildLoops loops = childLoops;
+            if (loops == null || loops.tryStartRead()) {
+                eventLoop.getPoller().pollPacedSet();
+            } else {
+                pacer.requestRound();
+            }
             eventLoop.runTasks();
             runAll(cycleEndTasks);
         }
-        pacer.closeRound();
-        if (!pacer.isPaced()) {
-            eventLoop.getPoller().clearPacedSet();
-        }
-        releaseOutput(/* late= */ false);
     }
 
-    private void releaseOutput(boolean late) {
+    /** A loop that takes longer than half of the interval delays only its own output, to the next round. */
+    private void startRelease(Release release) {
+        pendingRelease = release;
+        releaseDeadlineMicros = getMonotonicMicros() + roundClock.getIntervalMicros() / 2;
+        ChildLoops loops = childLoops;
+        if (loops != null) {
+            loops.markInput();
+        }
+    }
+
+    private boolean canRelease() {
+        ChildLoops loops = childLoops;
+        return loops == null || loops.hasFinishedInput() || getMonotonicMicros() >= releaseDeadlineMicros;
+    }
+
+    private void releaseOutput() {
+        boolean late = pendingRelease == Release.LATE;
+        pendingRelease = Release.NONE;
+        if (!late) {
+            pacer.closeRound();
+            if (!pacer.isPaced()) {
+                eventLoop.getPoller().clearPacedSet();
+            }
+        }
         barrier.setPhase(RoundBarrier.Phase.RELEASING);
         for (int remaining = roundEndTasks.size(); remaining > 0; remaining--) {
             runGuarded(roundEndTasks.remove());
@@ -385,7 +467,7 @@ public final class EventLoopScheduler implements Scheduler, AutoCloseable {
         }
     }
 
-    private void runAll(Queue<Runnable> tasks) {
+    void runAll(Queue<Runnable> tasks) {
         for (Runnable task = tasks.poll(); task != null; task = tasks.poll()) {
             runGuarded(task);
         }

@@ -1,5 +1,6 @@
 package io.callswitch.transport;
 
+import io.callswitch.runtime.Scheduler;
 import io.callswitch.runtime.Worker;
 import io.netty.util.concurrent.FastThreadLocal;
 import java.util.concurrent.ExecutorService;
@@ -10,11 +11,19 @@ import java.util.function.Supplier;
 /** A {@link Worker} on its own platform thread. */
 final class ThreadWorker implements Worker, AutoCloseable {
     private final EventLoopScheduler scheduler;
+    private final Scheduler callbackScheduler;
     private final ExecutorService executor;
 
-    ThreadWorker(String name, EventLoopScheduler scheduler) {
+    /** The callbacks run on {@code callbackScheduler}, and {@code scheduler} handles a task's failure. */
+    ThreadWorker(String name, EventLoopScheduler scheduler, Scheduler callbackScheduler) {
         this.scheduler = scheduler;
-        this.executor = Executors.newSingleThreadExecutor(
+        this.callbackScheduler = callbackScheduler;
+        this.executor = createExecutor(name);
+    }
+
+    /** Its thread starts with the first task. */
+    static ExecutorService createExecutor(String name) {
+        return Executors.newSingleThreadExecutor(
                 task -> Thread.ofPlatform().name(name).daemon().unstarted(() -> runThread(task)));
     }
 
@@ -22,7 +31,7 @@ final class ThreadWorker implements Worker, AutoCloseable {
     public <T> void submit(Supplier<T> task, Consumer<T> callback) {
         executor.execute(() -> scheduler.runGuarded(() -> {
             T result = task.get();
-            scheduler.execute(() -> callback.accept(result));
+            callbackScheduler.execute(() -> callback.accept(result));
         }));
     }
 

@@ -3,15 +3,18 @@ package io.callswitch.testkit;
 import io.callswitch.runtime.Scheduler;
 import io.callswitch.runtime.Worker;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.IntConsumer;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 
 /** A simulated thread. It is busy for a random time after each cycle, so that inputs also arrive in batches. */
 final class SimulatedScheduler implements Scheduler {
     private static final DelayRange CYCLE_DURATION = new DelayRange(1, 64);
     private static final long MAX_ROUND_INTERVAL_MICROS = 2_000;
     private static final int MAX_PART_COUNT = 3;
+    private static final int MAX_CHILD_LOOP_COUNT = 3;
     private static final DelayRange ROUND_INTERVAL = new DelayRange(100, MAX_ROUND_INTERVAL_MICROS);
     private static final DelayRange ROUND_SYNC_DELAY = new DelayRange(1, MAX_ROUND_INTERVAL_MICROS);
 
@@ -133,6 +136,14 @@ final class SimulatedScheduler implements Scheduler {
         endingRound = true;
         task.run();
         endingRound = false;
+    }
+
+    /** Draws the count for each process, so that it differs between nodes and between restarts. */
+    @Override
+    public List<Scheduler> createChildLoops(String name) {
+        return Stream.generate(process::createScheduler)
+                .limit(random.nextInt(1, MAX_CHILD_LOOP_COUNT + 1))
+                .toList();
     }
 
     @Override

@@ -25,6 +25,9 @@ final class LeadershipTransfer {
     private int remainingTicks;
     private long previousAppliedIndex;
     private boolean requestSent;
+    private long transferCount;
+    /** The latest transfer for which the state machine has stopped proposing. */
+    private long stoppedTransferNumber;
 
     LeadershipTransfer(GroupContext group, Replicators replicators, Runnable startListener) {
         this.group = group;
@@ -49,12 +52,16 @@ final class LeadershipTransfer {
             restartTimeout();
             requestSent = false;
             startListener.run();
-            group.requestFlush();
+            long transferNumber = ++transferCount;
+            group.getStateMachine().stopProposals(() -> {
+                stoppedTransferNumber = transferNumber;
+                group.requestFlush();
+            });
         }
     }
 
     void flush() {
-        if (target == null || requestSent) {
+        if (target == null || requestSent || stoppedTransferNumber != transferCount) {
             return;
         }
         long lastIndex = log.getLastIndex();

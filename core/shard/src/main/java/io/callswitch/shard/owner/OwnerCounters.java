@@ -1,18 +1,18 @@
 package io.callswitch.shard.owner;
 
-import io.callswitch.replication.Replication;
+import io.callswitch.replication.LeaderView;
 import io.callswitch.runtime.CycleEndTask;
 import io.callswitch.runtime.Environment;
 import io.callswitch.runtime.LatencyHistogram;
 import io.callswitch.runtime.Metrics;
 import java.util.Locale;
 
-/** Counts the paths that a node's shard owners take, and times their commits. */
+/** Counts the paths that a loop's shard owners take, and times their commits. */
 @SuppressWarnings("EnumOrdinal") // The ordinals only index an array in memory.
 public final class OwnerCounters {
     private final long[] counts = new long[Name.values().length];
-    private final LatencyHistogram commitLatency = new LatencyHistogram();
-    private final Replication replication;
+    private final LatencyHistogram commitLatency;
+    private final LeaderView replication;
     private final CycleEndTask recordTask;
 
     /** The creation time and count of the committed events that {@link #commitLatency} does not have yet. */
@@ -20,14 +20,12 @@ public final class OwnerCounters {
 
     private int unrecordedEventCount;
 
-    public OwnerCounters(Environment environment, Replication replication) {
+    public OwnerCounters(Environment environment, LeaderView replication, LatencyHistogram commitLatency) {
+        this.commitLatency = commitLatency;
         this.replication = replication;
         this.recordTask = new CycleEndTask(environment.scheduler(), this::recordLatency);
         Metrics metrics = environment.metrics();
-        metrics.registerHistogram(
-                "shard_commit_latency_seconds",
-                "Time from an event's creation until its owner has committed its entry.",
-                commitLatency);
+
         for (Name name : Name.values()) {
             metrics.registerCounter(
                     "shard_" + name.name().toLowerCase(Locale.ROOT), name.help, () -> counts[name.ordinal()]);

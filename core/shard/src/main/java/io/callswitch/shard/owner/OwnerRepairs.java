@@ -4,6 +4,7 @@ import io.callswitch.calls.Transition;
 import io.callswitch.calls.WireCall;
 import io.callswitch.calls.WireLeg;
 import io.callswitch.replication.proto.RecoveryCause;
+import io.callswitch.shard.loop.ShardLog;
 import io.callswitch.shard.owner.join.CallLocks;
 import io.callswitch.shard.owner.proposal.Proposer;
 import io.callswitch.shard.owner.signal.TrunkLegs;
@@ -15,7 +16,7 @@ import io.callswitch.shard.state.TransactionId;
 import org.jspecify.annotations.Nullable;
 
 /** Gives the reconciliation package access to one owner. */
-record OwnerRepairs(SwitchContext node, Proposer proposer, CallLocks locks, TrunkLegs trunkLegs)
+record OwnerRepairs(SwitchContext node, ShardLog log, Proposer proposer, CallLocks locks, TrunkLegs trunkLegs)
         implements RepairableShard {
     @Override
     public @Nullable WireCall findCall(long callNumber) {
@@ -85,9 +86,7 @@ record OwnerRepairs(SwitchContext node, Proposer proposer, CallLocks locks, Trun
 
     @Override
     public RecoveryCause getRecoveryCause() {
-        return node.replication()
-                .getRecovery()
-                .getCause(proposer.getAppliedState().getShard());
+        return log.getRecoveryCause();
     }
 
     @Override

@@ -8,7 +8,7 @@ import io.callswitch.protocol.Groups;
 import io.callswitch.protocol.proto.ProgressReport;
 import io.callswitch.protocol.proto.ReconciliationRequest;
 import io.callswitch.protocol.proto.ShardProgress;
-import io.callswitch.replication.ReplicatedLog;
+import io.callswitch.shard.loop.ShardLog;
 import io.callswitch.shard.owner.OwnerCounters.Name;
 import io.callswitch.shard.owner.budget.Quotas;
 import io.callswitch.shard.owner.join.CallLocks;
@@ -75,7 +75,7 @@ public final class ShardOwner {
     private long maintenanceAtMicros;
     private long legProbeAtMicros;
 
-    ShardOwner(SwitchContext node, ReplicatedLog log, ShardState state, long epoch) {
+    ShardOwner(SwitchContext node, ShardLog log, ShardState state, long epoch) {
         this.node = node;
         this.state = state;
         applyJob = node.stages().ownerApply.createJob(this::applyCommittedEntries);
@@ -102,7 +102,7 @@ public final class ShardOwner {
                 proposer,
                 node.settings().tickMicros());
         reconciler = new ShardReconciler(
-                new OwnerRepairs(node, proposer, locks, trunkLegs),
+                new OwnerRepairs(node, log, proposer, locks, trunkLegs),
                 state,
                 proposer,
                 node.feed(),
@@ -226,7 +226,7 @@ public final class ShardOwner {
 
     /** Publishes the events of a committed entry. Until a later stage applies it, it still counts as in flight. */
     void commitEntry(long logIndex, long publicationIndex, ByteString payload) {
-        Proposal proposal = proposer.getProposals().commitProposal(logIndex);
+        Proposal proposal = proposer.getProposals().commitProposal();
         if (proposal == null) {
             throw new IllegalStateException("The owner of shard " + state.getShard() + " in epoch " + getEpoch()
                     + " did not propose entry " + logIndex);

@@ -1,8 +1,8 @@
 package io.callswitch.shard.owner;
 
 import com.google.protobuf.ByteString;
-import io.callswitch.replication.ReplicatedLog;
 import io.callswitch.replication.StateMachine;
+import io.callswitch.shard.loop.ShardLog;
 import io.callswitch.shard.proto.CallRead;
 import io.callswitch.shard.recovery.PublicationIndexes;
 import io.callswitch.shard.state.CallRecord;
@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 /** One shard's state machine, which has a {@link ShardOwner} while it leads. */
 public final class ShardReplica implements StateMachine {
     private final SwitchContext node;
-    private final ReplicatedLog log;
+    private final ShardLog log;
     private final Listener listener;
     private final DeferredEntries deferredEntries;
     /** Lacks the deferred entries, which {@link #applyDeferredEntries} applies. */
@@ -26,7 +26,7 @@ public final class ShardReplica implements StateMachine {
     /** A term in which the shard is not recovering, so that deferring an entry reads nothing of the state. */
     private long recoveredTerm;
 
-    public ShardReplica(SwitchContext node, ReplicatedLog log, Listener listener) {
+    public ShardReplica(SwitchContext node, ShardLog log, Listener listener) {
         this.node = node;
         this.log = log;
         this.listener = listener;
@@ -50,12 +50,7 @@ public final class ShardReplica implements StateMachine {
 
     /** Returns false while the disk is full or stalled, which the other replicas tolerate like a crash. */
     public boolean isFollowingLog() {
-        return canAcceptEntries() && log.isCaughtUp();
-    }
-
-    /** Returns whether the shard was recovered or restored, and this replica has not applied the end of its reconciliation. */
-    public boolean isRecovering() {
-        return log.getTerm() != recoveredTerm && state.getGenerations().isRecovering(log.getTerm());
+        return !node.budget().isDiskExhausted() && log.isCaughtUp();
     }
 
     /** Runs once a tick. */
@@ -88,12 +83,8 @@ public final class ShardReplica implements StateMachine {
         if (recovering && !applyDeferredEntries().getGenerations().isRecovering(term)) {
             // The log lacks the lost entries, so a recovered feed must not be rebuilt from it as if it were complete.
             log.requestSnapshot();
+            log.setReconciledGeneration(state.getGenerations().getGeneration());
         }
-    }
-
-    @Override
-    public boolean retainsPayloads() {
-        return false;
     }
 
     @Override
@@ -106,6 +97,7 @@ public final class ShardReplica implements StateMachine {
     public void restoreSnapshot(long index, ByteString content) {
         deferredEntries.discardEntries();
         state = ShardState.restoreSnapshot(log.getGroupId(), node.settings().retention(), content);
+        log.setReconciledGeneration(state.getGenerations().getGeneration());
     }
 
     @Override
@@ -128,11 +120,6 @@ public final class ShardReplica implements StateMachine {
         if (owner != null) {
             owner.resumeProposals();
         }
-    }
-
-    @Override
-    public boolean canAcceptEntries() {
-        return !node.budget().isDiskExhausted();
     }
 
     @Override

@@ -2,7 +2,7 @@ package io.callswitch.shard.owner;
 
 import io.callswitch.protocol.ClusterView;
 import io.callswitch.protocol.wire.WireWriter;
-import io.callswitch.replication.Replication;
+import io.callswitch.replication.LeaderView;
 import io.callswitch.runtime.PeerFormats;
 import io.callswitch.runtime.Scheduler;
 import io.callswitch.shard.ShardSettings;
@@ -11,11 +11,11 @@ import io.callswitch.shard.owner.join.JoinChannel;
 import io.callswitch.shard.publication.FeedChannel;
 import io.callswitch.shard.trunk.TrunkEndpoint;
 
-/** What all shard owners of one node share. */
+/** What all shard owners of one loop share. */
 public record SwitchContext(
         String nodeId,
         Scheduler scheduler,
-        Replication replication,
+        LeaderView replication,
         ClusterView cluster,
         PeerFormats formats,
         ShardSettings settings,

@@ -6,7 +6,7 @@ import io.callswitch.protocol.proto.PublicationMessage;
 import io.callswitch.protocol.proto.ReconciliationRequest;
 import io.callswitch.protocol.proto.ShardInventory;
 import io.callswitch.protocol.proto.ShardProgress;
-import io.callswitch.replication.Replication;
+import io.callswitch.replication.LeaderView;
 import io.callswitch.runtime.Channel;
 import io.callswitch.runtime.CycleEndTask;
 import io.callswitch.runtime.Environment;
@@ -15,7 +15,7 @@ import io.callswitch.runtime.Scheduler;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Sends the entries of all of a node's shards to the feed's leader in one message a cycle. */
+/** Sends the entries of all of a loop's shards to the feed's leader in one message a cycle. */
 public final class FeedChannel {
     public static final Channel<PublicationMessage> CHANNEL =
             new Channel<>(Channel.Id.PUBLICATION, PublicationMessage.parser());
@@ -25,13 +25,13 @@ public final class FeedChannel {
 
     private final Network network;
     private final Scheduler scheduler;
-    private final Replication replication;
+    private final LeaderView replication;
     private final PublicationBuilder publication = new PublicationBuilder();
     private final CycleEndTask flushTask;
 
     public FeedChannel(
             Environment environment,
-            Replication replication,
+            LeaderView replication,
             Consumer<ShardProgress> progressHandler,
             Consumer<ReconciliationRequest> reconciliationHandler) {
         this.network = environment.network();

@@ -8,9 +8,9 @@ import io.callswitch.protocol.PublicationBuilder;
 import io.callswitch.protocol.proto.CallState;
 import io.callswitch.protocol.proto.ShardProgress;
 import io.callswitch.protocol.proto.Truncation;
-import io.callswitch.replication.ReplicatedLog;
 import io.callswitch.runtime.Messages;
 import io.callswitch.runtime.Scheduler;
+import io.callswitch.shard.loop.ShardLog;
 import io.callswitch.shard.proto.ShardSnapshot;
 import io.callswitch.shard.proto.StoredCall;
 import io.callswitch.shard.recovery.PublicationIndexes;
@@ -29,7 +29,7 @@ public final class ShardPublisher {
 
     private final Scheduler scheduler;
     private final FeedChannel channel;
-    private final ReplicatedLog log;
+    private final ShardLog log;
     private final Backlog backlog;
     private final CallContext context;
     private final long timeoutMicros;
@@ -57,7 +57,7 @@ public final class ShardPublisher {
     public ShardPublisher(
             Scheduler scheduler,
             FeedChannel channel,
-            ReplicatedLog log,
+            ShardLog log,
             Backlog backlog,
             CallContext context,
             long timeoutMicros) {

@@ -23,6 +23,11 @@ public final class ShardGenerations {
     private final Set<Long> adoptedCallNumbers = new TreeSet<>();
     private Generation generation = Generation.INITIAL;
 
+    /** Returns the generation of the last finished recovery. */
+    public Generation getGeneration() {
+        return generation;
+    }
+
     /** Returns whether the shard was recovered before {@code term}, and is not reconciled with the feed yet. */
     public boolean isRecovering(long term) {
         return generation.isBefore(Generation.ofTerm(term));

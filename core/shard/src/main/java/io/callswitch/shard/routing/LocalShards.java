@@ -1,6 +1,7 @@
 package io.callswitch.shard.routing;
 
 import io.callswitch.shard.proto.CallRead;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The shard replicas of a node with the switch role. */
@@ -8,7 +9,6 @@ public interface LocalShards {
     /** Runs {@code attempt} if this node serves its shard, and redirects it otherwise. */
     void handleAttempt(Attempt attempt);
 
-    /** Returns a call as the local replica has applied it, or null if the replica or the call is missing. */
-    @Nullable
-    CallRead readReplica(String targetId);
+    /** Passes a call as the local replica has applied it, or null if the replica or the call is missing. */
+    void readReplica(String targetId, Consumer<@Nullable CallRead> callback);
 }

@@ -15,6 +15,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,14 +53,16 @@ public final class RequestChannel {
         this.localShards = localShards;
     }
 
-    /** Returns what this node knows of a call without asking its owner, which is at least the id. */
-    public CallRead readLocalReplica(String targetId) {
-        CallRead read = localShards == null ? null : localShards.readReplica(targetId);
-        return read != null
-                ? read
-                : CallRead.newBuilder()
-                        .setCall(CallState.newBuilder().setCallId(targetId))
-                        .build();
+    /** Passes what this node knows of a call without asking its owner, which is at least the id. */
+    public void readLocalReplica(String targetId, Consumer<CallRead> callback) {
+        CallRead unknown = CallRead.newBuilder()
+                .setCall(CallState.newBuilder().setCallId(targetId))
+                .build();
+        if (localShards == null) {
+            callback.accept(unknown);
+        } else {
+            localShards.readReplica(targetId, read -> callback.accept(Objects.requireNonNullElse(read, unknown)));
+        }
     }
 
     void setReplyHandler(ReplyHandler replyHandler) {

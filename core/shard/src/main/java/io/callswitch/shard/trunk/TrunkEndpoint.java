@@ -16,7 +16,7 @@ import io.callswitch.protocol.proto.ShardOwnership;
 import io.callswitch.protocol.proto.Signal;
 import io.callswitch.protocol.proto.TrunkHeartbeat;
 import io.callswitch.protocol.proto.TrunkMessage;
-import io.callswitch.replication.Replication;
+import io.callswitch.replication.LeaderView;
 import io.callswitch.runtime.Channel;
 import io.callswitch.runtime.CycleEndTask;
 import io.callswitch.runtime.Environment;
@@ -26,14 +26,13 @@ import io.callswitch.shard.ShardSettings;
 import io.callswitch.shard.proto.TrunkProgress;
 import io.callswitch.shard.routing.Attempt;
 import io.callswitch.shard.routing.Outbox;
-import io.callswitch.shard.routing.RequestRouter;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 
 /**
- * One switch node's connections to trunks: takes their signals, carries directives, and detects a trunk's absence. If
+ * One shard loop's view of its node's connections to trunks: takes their signals, carries directives, and detects a trunk's absence. If
  * only the link to this node is cut, another switch node relays the trunk's heartbeats and directives.
  */
 public final class TrunkEndpoint {
@@ -59,7 +58,7 @@ public final class TrunkEndpoint {
     private final String nodeId;
     private final Scheduler scheduler;
     private final Network network;
-    private final Replication replication;
+    private final LeaderView replication;
     private final ClusterView cluster;
     private final TrunkSignals signals;
     private final DirectiveBatches batches;
@@ -83,9 +82,9 @@ public final class TrunkEndpoint {
 
     public TrunkEndpoint(
             Environment environment,
-            Replication replication,
+            LeaderView replication,
             ClusterView cluster,
-            RequestRouter router,
+            SignalRouter router,
             ShardSettings settings,
             Owners owners) {
         this.nodeId = environment.nodeId();
@@ -103,11 +102,7 @@ public final class TrunkEndpoint {
                 (peerId, message) -> network.send(peerId, CHANNEL, message.build()));
         this.links = new TrunkLinks(environment, replication, outbox);
         this.signals = new TrunkSignals(
-                environment.scheduler(),
-                owners::handleAttempt,
-                router,
-                outbox,
-                settings.limits().pendingRequestBytes());
+                owners::handleAttempt, router, outbox, settings.limits().pendingRequestBytes());
         this.announceTask =
                 new CycleEndTask(environment.scheduler(), () -> trunks.values().forEach(this::sendOwnership));
         network.registerReceiver(CHANNEL, this::handleMessage);
@@ -122,17 +117,17 @@ public final class TrunkEndpoint {
         environment
                 .metrics()
                 .registerCounter(
-                        "trunk_timeouts", "Trunks that sent no message within their timeout.", () -> timeoutCount);
-        environment
-                .metrics()
-                .registerCounter(
-                        "trunk_reconciliations", "Connections and restarts of trunks.", () -> reconciliationCount);
-        environment
-                .metrics()
-                .registerCounter(
                         "trunk_relayed_directives",
                         "Directives sent through another node.",
                         () -> relayedDirectiveCount);
+    }
+
+    public long getTimeoutCount() {
+        return timeoutCount;
+    }
+
+    public long getReconciliationCount() {
+        return reconciliationCount;
     }
 
     /** Sends {@code directive} in a batch, and returns true, if the link to its trunk is healthy. */

@@ -3,7 +3,7 @@ package io.callswitch.shard.trunk;
 import com.google.protobuf.ByteString;
 import io.callswitch.protocol.proto.ProgressRequest;
 import io.callswitch.protocol.proto.TrunkMessage;
-import io.callswitch.replication.Replication;
+import io.callswitch.replication.LeaderView;
 import io.callswitch.runtime.Environment;
 import io.callswitch.runtime.Network;
 import io.callswitch.runtime.Scheduler;
@@ -15,10 +15,10 @@ final class TrunkLinks {
     private final String nodeId;
     private final Scheduler scheduler;
     private final Network network;
-    private final Replication replication;
+    private final LeaderView replication;
     private final Outbox<TrunkMessage.Builder> outbox;
 
-    TrunkLinks(Environment environment, Replication replication, Outbox<TrunkMessage.Builder> outbox) {
+    TrunkLinks(Environment environment, LeaderView replication, Outbox<TrunkMessage.Builder> outbox) {
         this.nodeId = environment.nodeId();
         this.scheduler = environment.scheduler();
         this.network = environment.network();

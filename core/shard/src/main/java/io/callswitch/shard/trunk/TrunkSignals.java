@@ -5,11 +5,9 @@ import io.callswitch.protocol.Trunks;
 import io.callswitch.protocol.proto.Signal;
 import io.callswitch.protocol.proto.SignalAck;
 import io.callswitch.protocol.proto.TrunkMessage;
-import io.callswitch.runtime.Scheduler;
 import io.callswitch.shard.routing.Attempt;
 import io.callswitch.shard.routing.Outbox;
 import io.callswitch.shard.routing.Reply;
-import io.callswitch.shard.routing.RequestRouter;
 import io.callswitch.shard.routing.ShardRequest;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
@@ -26,20 +24,18 @@ final class TrunkSignals {
     /** A trunk checks a signal's content against its limit, and then adds its ids, number and time. */
     private static final int MAX_SIGNAL_BYTES = Trunks.MAX_SIGNAL_CONTENT_BYTES + 1024;
 
-    private final Scheduler scheduler;
     private final Consumer<Attempt> localOwners;
-    private final RequestRouter router;
+    private final SignalRouter router;
     private final Outbox<TrunkMessage.Builder> outbox;
     private final long maxPendingBytes;
     private long pendingBytes;
 
     TrunkSignals(
-            Scheduler scheduler,
             Consumer<Attempt> localOwners,
-            RequestRouter router,
+            SignalRouter router,
             Outbox<TrunkMessage.Builder> outbox,
             long maxPendingBytes) {
-        this.scheduler = scheduler;
+
         this.localOwners = localOwners;
         this.router = router;
         this.outbox = outbox;
@@ -109,12 +105,10 @@ final class TrunkSignals {
             }
         }
 
-        /** The router may run the signal on this node at once, which must not happen inside the owner that replies. */
         @Override
         public void sendRedirect() {
             pendingBytes -= sizeBytes;
-            scheduler.runAtCycleEnd(
-                    () -> router.submitRequest(/* applicationKey= */ 0, request, this::handleFinalReply));
+            router.routeSignal(request, this::handleFinalReply);
         }
 
         private void handleFinalReply(Reply reply) {

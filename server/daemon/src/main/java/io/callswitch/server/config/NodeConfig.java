@@ -106,7 +106,10 @@ public record NodeConfig(
                 "quotas",
                 new Quotas(10_000, 10_000),
                 "threads",
-                new Threads(Math.max(1, Runtime.getRuntime().availableProcessors() / 4), /* roundInterval= */ null),
+                new Threads(
+                        Math.max(1, Runtime.getRuntime().availableProcessors() / 4),
+                        Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4),
+                        /* roundInterval= */ null),
                 "log_level",
                 Level.INFO,
                 "internal",
@@ -235,10 +238,12 @@ public record NodeConfig(
         }
     }
 
-    /** The thread count of a gateway, and the interval of a busy node's rounds, which adapts to the network if it is null. */
-    public record Threads(int deliveryCount, @Nullable Duration roundInterval) {
+    /** The most threads for a gateway's clients and for a switch node's shards, and the interval of a busy node's rounds, which adapts to the network if it is null. */
+    public record Threads(
+            int deliveryCount, int shardLoopCount, @Nullable Duration roundInterval) {
         public Threads {
             checkRange(deliveryCount, 1, 256, "delivery_count");
+            checkRange(shardLoopCount, 1, 64, "shard_loop_count");
             if (roundInterval != null) {
                 checkRange(roundInterval, Duration.ZERO, MAX_ROUND_INTERVAL, "round_interval");
             }

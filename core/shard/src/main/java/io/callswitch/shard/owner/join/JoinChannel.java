@@ -2,7 +2,7 @@ package io.callswitch.shard.owner.join;
 
 import com.google.protobuf.ByteString;
 import io.callswitch.protocol.wire.WireWriter;
-import io.callswitch.replication.Replication;
+import io.callswitch.replication.LeaderView;
 import io.callswitch.runtime.Channel;
 import io.callswitch.runtime.Environment;
 import io.callswitch.runtime.Network;
@@ -15,12 +15,12 @@ import java.util.function.BiConsumer;
 public final class JoinChannel {
     public static final Channel<JoinBatch> CHANNEL = new Channel<>(Channel.Id.JOINS, JoinBatch.parser());
 
-    private final Replication replication;
+    private final LeaderView replication;
     private final Scheduler scheduler;
 
     private final Outbox<WireWriter> outbox;
 
-    public JoinChannel(Environment environment, Replication replication, BiConsumer<String, JoinMessage> handler) {
+    public JoinChannel(Environment environment, LeaderView replication, BiConsumer<String, JoinMessage> handler) {
         this.replication = replication;
         this.scheduler = environment.scheduler();
 

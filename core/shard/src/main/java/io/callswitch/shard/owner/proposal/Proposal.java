@@ -16,7 +16,6 @@ public final class Proposal {
     final List<ChangedCall> changes;
     public final List<LegDirective> directives;
     public final long retainedBytes;
-    long logIndex;
 
     @Nullable
     Proposal next;

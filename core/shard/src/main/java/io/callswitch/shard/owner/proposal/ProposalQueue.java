@@ -98,10 +98,10 @@ public final class ProposalQueue {
         }
     }
 
-    /** Marks the oldest uncommitted entry as committed and returns it, or returns null unless it has {@code logIndex}. */
-    public @Nullable Proposal commitProposal(long logIndex) {
+    /** Marks the oldest uncommitted entry as committed and returns it, or returns null if there is none. */
+    public @Nullable Proposal commitProposal() {
         Proposal proposal = lastCommitted == null ? first : lastCommitted.next;
-        if (proposal == null || proposal.logIndex != logIndex) {
+        if (proposal == null) {
             return null;
         }
         lastCommitted = proposal;

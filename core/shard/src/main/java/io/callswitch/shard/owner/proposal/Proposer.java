@@ -1,5 +1,6 @@
 package io.callswitch.shard.owner.proposal;
 
+import com.google.protobuf.UnsafeByteOperations;
 import io.callswitch.calls.CallContext;
 import io.callswitch.calls.Transition;
 import io.callswitch.calls.WireCall;
@@ -12,7 +13,7 @@ import io.callswitch.protocol.proto.Signal;
 import io.callswitch.protocol.recovery.CounterRange;
 import io.callswitch.protocol.recovery.Generation;
 import io.callswitch.protocol.wire.WireWriter;
-import io.callswitch.replication.ReplicatedLog;
+import io.callswitch.shard.loop.ShardLog;
 import io.callswitch.shard.owner.ActionClock;
 import io.callswitch.shard.owner.OwnerCounters.Name;
 import io.callswitch.shard.owner.SwitchContext;
@@ -48,7 +49,7 @@ import org.jspecify.annotations.Nullable;
 public final class Proposer implements CallContext {
 
     private final SwitchContext node;
-    private final ReplicatedLog log;
+    private final ShardLog log;
     private final ShardState state;
     private final long epoch;
     private final ProposalQueue proposals;
@@ -66,7 +67,7 @@ public final class Proposer implements CallContext {
     private long proposedPublishedIndex;
     private Cleanup.@Nullable Builder cleanup;
 
-    public Proposer(SwitchContext node, ReplicatedLog log, ShardState state, long epoch) {
+    public Proposer(SwitchContext node, ShardLog log, ShardState state, long epoch) {
         this.node = node;
         this.log = log;
         untimedSignals = new UntimedSignals(log.wasElectedByTransfer() ? node.getWallMicros() : 0);
@@ -267,7 +268,7 @@ public final class Proposer implements CallContext {
         sendLinearizableReply(attempt, /* retainedBytes= */ 0, () -> new Reply.Failed(problem));
     }
 
-    /** Like {@link ReplicatedLog#confirmLeadership}. */
+    /** Like {@link ShardLog#confirmLeadership}. */
     public void confirmLeadership(Consumer<Boolean> callback) {
         log.confirmLeadership(confirmed -> proposals.runAfterCommitted(_ -> callback.accept(confirmed)));
     }
@@ -338,7 +339,7 @@ public final class Proposer implements CallContext {
         inFlightBudget.reserveBytes(proposal.retainedBytes);
         WireWriter output = node.entryBuffer();
         entry.writePayload(output);
-        proposal.logIndex = log.propose(output.toByteString());
+        log.propose(UnsafeByteOperations.unsafeWrap(output.toByteArray()));
         node.incrementCounter(Name.ENTRIES);
     }
 

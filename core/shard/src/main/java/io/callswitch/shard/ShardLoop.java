@@ -1,0 +1,245 @@
+package io.callswitch.shard;
+
+import io.callswitch.protocol.CallIds;
+import io.callswitch.protocol.proto.DirectiveAck;
+import io.callswitch.protocol.proto.ProgressReport;
+import io.callswitch.protocol.proto.ShardOwnership;
+import io.callswitch.protocol.wire.WireWriter;
+import io.callswitch.replication.StateMachine;
+import io.callswitch.runtime.Environment;
+import io.callswitch.runtime.LatencyHistogram;
+import io.callswitch.runtime.Scheduler;
+import io.callswitch.shard.loop.ClusterMirror;
+import io.callswitch.shard.loop.ShardLog;
+import io.callswitch.shard.owner.ActionClock;
+import io.callswitch.shard.owner.OwnerCounters;
+import io.callswitch.shard.owner.ShardOwner;
+import io.callswitch.shard.owner.ShardReplica;
+import io.callswitch.shard.owner.ShardStages;
+import io.callswitch.shard.owner.SwitchContext;
+import io.callswitch.shard.owner.budget.NodeBudget;
+import io.callswitch.shard.owner.join.JoinChannel;
+import io.callswitch.shard.proto.TrunkProgress;
+import io.callswitch.shard.publication.FeedChannel;
+import io.callswitch.shard.routing.Attempt;
+import io.callswitch.shard.routing.Reply;
+import io.callswitch.shard.state.ShardState;
+import io.callswitch.shard.trunk.SignalRouter;
+import io.callswitch.shard.trunk.TrunkEndpoint;
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+
+/** The shards of one loop: creates their state machines, and dispatches messages and ticks to their owners. It runs on that loop. */
+final class ShardLoop {
+    private static final int INITIAL_BUFFER_BYTES = 2048;
+
+    private final SwitchContext node;
+    private final Int2ObjectMap<ShardReplica> replicas = new Int2ObjectLinkedOpenHashMap<>();
+    private final Int2ObjectMap<ShardOwner> owners = new Int2ObjectLinkedOpenHashMap<>();
+    private boolean serving;
+
+    private final int loopIndex;
+    private volatile Figures figures = new Figures(0, 0, 0, 0, 0, 0, 0);
+
+    /** What the core thread may read of the loop, as of its last tick. */
+    record Figures(
+            long ownedCallCount,
+            long offlineCallCount,
+            long backlogBytes,
+            long outcomeBytes,
+            long creationIdCount,
+            long lockedCallCount,
+            long trunkDelayMicros) {}
+
+    ShardLoop(
+            int loopIndex,
+            Environment environment,
+            ClusterMirror cluster,
+            SignalRouter router,
+            NodeBudget budget,
+            LatencyHistogram commitLatency,
+            ShardSettings settings) {
+        this.loopIndex = loopIndex;
+        Scheduler scheduler = environment.scheduler();
+
+        var actionClock = new ActionClock(scheduler, cluster);
+        node = new SwitchContext(
+                environment.nodeId(),
+                scheduler,
+                cluster,
+                cluster,
+                environment.network().getFormats(),
+                settings,
+                new OwnerCounters(environment, cluster, commitLatency),
+                new WireWriter(INITIAL_BUFFER_BYTES),
+                new WireWriter(INITIAL_BUFFER_BYTES),
+                new ShardStages(scheduler, actionClock),
+                actionClock,
+                new JoinChannel(
+                        environment,
+                        cluster,
+                        (senderId, message) ->
+                                runOnOwner(message.shard(), owner -> owner.handleJoinMessage(senderId, message))),
+                new TrunkEndpoint(environment, cluster, cluster, router, settings, new TrunkDispatcher()),
+                new FeedChannel(
+                        environment,
+                        cluster,
+                        progress -> runOnOwner(progress.getShard(), owner -> owner.handleProgress(progress)),
+                        request -> runOnOwner(request.getShard(), owner -> owner.handleReconciliation(request))),
+                budget);
+
+        cluster.addChangeListener(this::updateServing);
+        cluster.addLeaderListener(groupId -> owners.values().forEach(owner -> owner.handleLeaderChange(groupId)));
+        scheduler.scheduleRepeating(settings.tickMicros(), this::checkTimeouts);
+    }
+
+    StateMachine createStateMachine(ShardLog log) {
+        var replica = new ShardReplica(node, log, new ReplicaListener());
+        replicas.put(log.getGroupId(), replica);
+        return replica;
+    }
+
+    /** Any thread may call this. */
+    Figures getFigures() {
+        return figures;
+    }
+
+    TrunkEndpoint getTrunks() {
+        return node.trunks();
+    }
+
+    @Nullable
+    ShardReplica findReplica(int shard) {
+        return replicas.get(shard);
+    }
+
+    private void updateFigures() {
+        figures = new Figures(
+                owners.values().stream().mapToLong(ShardOwner::getCallCount).sum(),
+                node.cluster().isOnline()
+                        ? 0
+                        : sumReplicas(state -> state.getCalls().getActiveCalls().size()),
+                sumReplicas(state -> state.getBacklog().getSizeBytes()),
+                sumReplicas(state -> state.getCalls().getOutcomeBytes()),
+                sumReplicas(state -> state.getCreations().getEntryCount()),
+                sumReplicas(state -> state.getLocks().size()),
+                node.trunks().getMinRoundTripMicros());
+    }
+
+    private long sumReplicas(ToLongFunction<ShardState> getValue) {
+        long sum = 0;
+        for (ShardReplica replica : replicas.values()) {
+            sum += getValue.applyAsLong(replica.getState());
+        }
+        return sum;
+    }
+
+    void dispatchAttempt(Attempt attempt) {
+        ShardOwner owner = owners.get(attempt.getRequest().getShard());
+        if (owner == null || !node.isServing() || owner.isRecovering()) {
+            attempt.sendRedirect();
+        } else if (attempt.getRequest().isProbe()) {
+            attempt.sendReply(Reply.SERVING);
+        } else {
+            owner.handleAttempt(attempt);
+        }
+    }
+
+    private void runOnOwner(int shard, Consumer<ShardOwner> action) {
+        ShardOwner owner = owners.get(shard);
+        if (owner != null) {
+            action.accept(owner);
+        }
+    }
+
+    private void updateServing() {
+        if (serving == node.isServing()) {
+            return;
+        }
+        serving = node.isServing();
+        if (serving) {
+            node.trunks().announceOwnership();
+        } else {
+            owners.values().forEach(ShardOwner::redirectWaitingRequests);
+        }
+    }
+
+    private void checkTimeouts() {
+        updateServing();
+        node.budget().updateStatus(loopIndex, node.cluster(), replicas.values(), node.joins());
+        long nowMicros = node.scheduler().getMonotonicMicros();
+        node.trunks().renewDirectiveCapacity();
+        owners.values().forEach(owner -> owner.checkTimeouts(nowMicros));
+        node.trunks().checkTimeouts();
+        replicas.values().forEach(replica -> replica.checkTimeout(nowMicros));
+        node.stages().requestFollowerApply();
+        updateFigures();
+    }
+
+    private final class ReplicaListener implements ShardReplica.Listener {
+        @Override
+        public void onOwnerChanged(int shard, @Nullable ShardOwner owner) {
+            if (owner == null) {
+                owners.remove(shard);
+            } else {
+                owners.put(shard, owner);
+                node.trunks().announceOwnership();
+            }
+        }
+
+        @Override
+        public void onReplicaRemoved(int shard) {
+            replicas.remove(shard);
+        }
+    }
+
+    private final class TrunkDispatcher implements TrunkEndpoint.Owners {
+        @Override
+        public ShardOwnership getOwnership() {
+            var ownership = ShardOwnership.newBuilder();
+            if (node.isServing()) {
+                owners.forEach((shard, owner) -> ownership.addShards(shard).addEpochs(owner.getEpoch()));
+            }
+            return ownership.build();
+        }
+
+        @Override
+        public void handleAttempt(Attempt attempt) {
+            dispatchAttempt(attempt);
+        }
+
+        @Override
+        public void handleAck(String trunk, DirectiveAck ack) {
+            runOnOwner(
+                    CallIds.parseShard(ack.getCallId()),
+                    owner -> owner.getTrunkLegs().handleAck(trunk, ack));
+        }
+
+        @Override
+        public void reconcileLegs(String trunk) {
+            owners.values().forEach(owner -> owner.getTrunkLegs().reconcileLegs(trunk::equals));
+        }
+
+        @Override
+        public void handleProgress(TrunkProgress progress, ProgressReport report) {
+            if (report.getRequest().getCallId().isEmpty()) {
+                owners.values().forEach(owner -> owner.handleTrunkProgress(progress, report));
+            } else {
+                // An overloaded node asks about thousands of calls a second, and each report concerns one shard.
+                runOnOwner(report.getRequest().getShard(), owner -> owner.handleTrunkProgress(progress, report));
+            }
+        }
+
+        @Override
+        public boolean endLegs(String trunk, boolean includesRinging) {
+            boolean complete = true;
+            for (ShardOwner owner : owners.values()) {
+                complete &= owner.getTrunkLegs().endLegsOfTrunk(trunk, includesRinging);
+            }
+            return complete;
+        }
+    }
+}

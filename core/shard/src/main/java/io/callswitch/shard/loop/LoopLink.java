@@ -1,0 +1,54 @@
+package io.callswitch.shard.loop;
+
+import io.callswitch.runtime.Mailbox;
+import io.callswitch.runtime.Scheduler;
+import java.util.function.Consumer;
+
+/**
+ * The two mailboxes between the core thread and one shard loop. Everything that passes between them keeps its order, so a loop sees
+ * the commits, messages and changes of the core thread in the order in which they happened, only later.
+ */
+public final class LoopLink {
+    private final Scheduler loop;
+    private final Mailbox toLoop;
+    private final Mailbox toCore;
+    private final PendingBytes unappliedBytes = new PendingBytes();
+
+    public LoopLink(Scheduler core, Scheduler loop) {
+        this.loop = loop;
+        this.toLoop = new Mailbox(core, loop);
+        this.toCore = new Mailbox(loop, core);
+    }
+
+    public Scheduler getLoop() {
+        return loop;
+    }
+
+    /** Call it on the core thread. */
+    public void postToLoop(Runnable task) {
+        toLoop.postTask(task);
+    }
+
+    /** Call it on the loop. */
+    public void postToCore(Runnable task) {
+        toCore.postTask(task);
+    }
+
+    /** Returns a callback for the core thread that runs {@code callback} on the loop. */
+    public <T> Consumer<T> callOnLoop(Consumer<T> callback) {
+        return value -> postToLoop(() -> callback.accept(value));
+    }
+
+    boolean isOpenLoopTask(Runnable task) {
+        return toLoop.isOpenTask(task);
+    }
+
+    boolean isOpenCoreTask(Runnable task) {
+        return toCore.isOpenTask(task);
+    }
+
+    /** Returns the size of the entries and snapshots that wait for the loop. */
+    PendingBytes getUnappliedBytes() {
+        return unappliedBytes;
+    }
+}
