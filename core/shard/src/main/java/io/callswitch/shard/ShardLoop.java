@@ -44,7 +44,7 @@ final class ShardLoop {
     private final int loopIndex;
     private volatile Figures figures = new Figures(0, 0, 0, 0, 0, 0, 0);
 
-    /** What the core thread may read of the loop, as of its last tick. */
+    /** What the core thread may read of the loop, as of its last tick or change of owners. */
     record Figures(
             long ownedCallCount,
             long offlineCallCount,
@@ -188,6 +188,7 @@ final class ShardLoop {
                 owners.put(shard, owner);
                 node.trunks().announceOwnership();
             }
+            updateFigures();
         }
 
         @Override

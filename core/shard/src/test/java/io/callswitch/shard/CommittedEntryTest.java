@@ -4,8 +4,8 @@ import static io.callswitch.shard.TestCluster.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.callswitch.protocol.CallIds;
-import io.callswitch.replication.ReplicatedLog;
 import io.callswitch.shard.owner.ShardReplica;
+import io.callswitch.shard.state.Backlog;
 import io.callswitch.shard.state.ShardState;
 import io.callswitch.testkit.DelayRange;
 import java.lang.reflect.Field;
@@ -26,11 +26,11 @@ class CommittedEntryTest {
 
     @BeforeEach
     void commitUnappliedEntry() {
-        ReplicatedLog log = owner.replication.getLog(0);
+        Backlog backlog = replica.getState().getBacklog();
         while (getSequence(replica.getState()) == committedSequence) {
-            long previousIndex = log.getAppliedIndex();
+            long previousIndex = backlog.getLastEventIndex();
             cluster.sendCommand(callId, cluster.createUpdate());
-            cluster.simulation.runUntil(() -> log.getAppliedIndex() > previousIndex, SECOND);
+            cluster.simulation.runUntil(() -> backlog.getLastEventIndex() > previousIndex, SECOND);
             assertThat(++committedSequence).isLessThan(100);
         }
     }

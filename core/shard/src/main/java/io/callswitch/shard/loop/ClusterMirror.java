@@ -2,6 +2,7 @@ package io.callswitch.shard.loop;
 
 import io.callswitch.protocol.ClusterSettings;
 import io.callswitch.protocol.ClusterView;
+import io.callswitch.protocol.Sites;
 import io.callswitch.protocol.proto.ClusterNode;
 import io.callswitch.replication.LeaderView;
 import io.callswitch.replication.Replication;
@@ -98,6 +99,12 @@ public final class ClusterMirror implements ClusterView, LeaderView {
     @Override
     public boolean isHandingOff() {
         return view.handingOff();
+    }
+
+    /** The source allows any thread to call this. */
+    @Override
+    public Sites getSites() {
+        return source.getSites();
     }
 
     @Override

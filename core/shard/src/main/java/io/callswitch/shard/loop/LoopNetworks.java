@@ -1,8 +1,7 @@
 package io.callswitch.shard.loop;
 
-import io.callswitch.protocol.Trunks;
-import java.util.function.ObjIntConsumer;
 import com.google.protobuf.MessageLite;
+import io.callswitch.protocol.Trunks;
 import io.callswitch.runtime.Channel;
 import io.callswitch.runtime.Environment;
 import io.callswitch.runtime.Network;
@@ -15,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.ObjIntConsumer;
 
 /**
  * Shares a node's connections among its shard loops. Each loop gets every message of the channels that it has a receiver for, and
@@ -43,12 +43,17 @@ public final class LoopNetworks {
         updatePeer(environment.nodeId());
         network.addConnectionListener(new Network.ConnectionListener() {
             @Override
-            public void onConnected(String peerId) { knownPeerIds.add(peerId); updatePeer(peerId); }
+            public void onConnected(String peerId) {
+                knownPeerIds.add(peerId);
+                updatePeer(peerId);
+            }
 
             @Override
             public void onDisconnected(String peerId) {
                 updatePeer(peerId);
-if (Trunks.isTrunk(peerId) && !network.isWritable(peerId)) { knownPeerIds.remove(peerId); }
+                if (Trunks.isTrunk(peerId) && !network.isWritable(peerId)) {
+                    knownPeerIds.remove(peerId);
+                }
             }
         });
     }
@@ -78,7 +83,14 @@ if (Trunks.isTrunk(peerId) && !network.isWritable(peerId)) { knownPeerIds.remove
         knownPeerIds.forEach(this::updatePeer);
     }
 
-    private void updatePeer(String peerId) { if (!network.isWritable(peerId)) { writablePeerIds.remove(peerId); } else if (!writablePeerIds.contains(peerId)) { writablePeerIds.add(peerId); knownPeerIds.add(peerId); } }
+    private void updatePeer(String peerId) {
+        if (!network.isWritable(peerId)) {
+            writablePeerIds.remove(peerId);
+        } else if (!writablePeerIds.contains(peerId)) {
+            writablePeerIds.add(peerId);
+            knownPeerIds.add(peerId);
+        }
+    }
 
     private final class LoopNetwork implements Network {
         private final LoopLink link;

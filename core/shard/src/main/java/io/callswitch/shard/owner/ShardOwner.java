@@ -207,7 +207,7 @@ public final class ShardOwner {
             legProbeAtMicros = nowMicros + getLegProbeIntervalMicros();
             legProbes.sendProbes();
         }
-        if (nowMicros >= maintenanceAtMicros && tasks.prepareProposal()) {
+        if ((nowMicros >= maintenanceAtMicros || proposer.hasUnloggedClockStep()) && tasks.prepareProposal()) {
             maintenanceAtMicros = nowMicros + node.settings().maintenanceMicros();
             if (proposer.needsMaintenance()) {
                 proposer.proposeTransition(Transition.EMPTY);

@@ -1,7 +1,5 @@
 package io.callswitch.shard.trunk;
 
-import java.util.function.ObjIntConsumer;
-import java.util.function.IntUnaryOperator;
 import io.callswitch.protocol.CallIds;
 import io.callswitch.protocol.proto.DirectiveAck;
 import io.callswitch.protocol.proto.ProgressReport;
@@ -10,6 +8,8 @@ import io.callswitch.protocol.proto.Signal;
 import io.callswitch.protocol.proto.TrunkMessage;
 import io.callswitch.shard.loop.LoopNetworks;
 import java.util.Arrays;
+import java.util.function.IntUnaryOperator;
+import java.util.function.ObjIntConsumer;
 
 /**
  * Divides a {@link TrunkMessage} among a node's shard loops, each of which has its own {@link TrunkEndpoint}. A signal or an

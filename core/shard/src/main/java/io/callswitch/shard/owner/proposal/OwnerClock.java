@@ -59,6 +59,11 @@ final class OwnerClock {
         }
     }
 
+    /** Returns whether the next {@link #updateClock} finds a step, or no entry has the last one yet. */
+    boolean hasUnloggedStep() {
+        return stepPending || Math.abs(node.getWallMicros() - clockMicros) >= MIN_STEP_MICROS;
+    }
+
     long getWallMicros() {
         return wallMicros;
     }

@@ -281,6 +281,11 @@ public final class Proposer implements CallContext {
         return cleanup;
     }
 
+    /** Until an entry has a backward step of the clock, every new UUIDv7 counts as expired. */
+    public boolean hasUnloggedClockStep() {
+        return clock.hasUnloggedStep();
+    }
+
     /** Returns whether an entry with no action would let the replicas free memory or disk. */
     public boolean needsMaintenance() {
         return cleanup != null
