@@ -49,10 +49,8 @@ public record TrunkMessageSplitter(String nodeId, int loopCount, IntUnaryOperato
             }
         }
         for (int index = 0; index < loopCount; index++) {
-            TrunkMessage part = parts[index].build();
-            if (part.getSerializedSize() > 0) {
-                output.accept(part, index);
-            }
+            // An empty part still shows that the trunk is reachable.
+            output.accept(parts[index].build(), index);
         }
     }
 
