@@ -2,23 +2,31 @@ package io.callswitch.server;
 
 import com.sun.management.GarbageCollectionNotificationInfo;
 import com.sun.management.HotSpotDiagnosticMXBean;
+import com.sun.management.ThreadMXBean;
 import java.lang.management.ManagementFactory;
 import javax.management.Notification;
 import javax.management.NotificationEmitter;
 import javax.management.openmbean.CompositeData;
 
 /**
- * Keeps the heap near the size of its live data. ZGC collects only as it nears {@code SoftMaxHeapSize}, which defaults to
+ * Keeps the heap near the size of its live data and of a few seconds of its allocation. ZGC collects only as it nears {@code SoftMaxHeapSize}, which defaults to
  * a quarter of the machine's memory, and no fixed value suits both an idle node and a busy one.
  */
 final class HeapSizer {
     /** A collection slows every thread for a while, and less headroom makes most collections major ones. */
     private static final long MIN_HEADROOM_BYTES = 128L << 20;
 
+    /** The headroom lasts this long at the recent allocation rate. A busy node would otherwise collect without a pause. */
+    private static final long CYCLE_INTERVAL_SECONDS = 6;
+
     /** ZGC starts this many major cycles at fixed fractions of its limit. A low limit gets them done before the traffic. */
     private static final int WARM_UP_CYCLE_COUNT = 3;
 
     private final HotSpotDiagnosticMXBean options = ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
+    private final ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
+    private long sampleNanos = System.nanoTime();
+    private long sampledBytes = threads.getTotalThreadAllocatedBytes();
+    private long allocatedBytesPerSecond;
     private long retainedBytes;
     private long softMaxBytes;
     private int warmUpCycleCount;
@@ -43,8 +51,23 @@ final class HeapSizer {
         }
     }
 
-    static long computeHeapBytes(long retainedBytes) {
-        return retainedBytes * 3 / 2 + MIN_HEADROOM_BYTES;
+    /** The headroom for {@code allocatedBytesPerSecond} takes at most a quarter of {@code maxHeapBytes}. */
+    static long computeHeapBytes(long retainedBytes, long allocatedBytesPerSecond, long maxHeapBytes) {
+        long allocationBytes = Math.min(CYCLE_INTERVAL_SECONDS * allocatedBytesPerSecond, maxHeapBytes / 4);
+        return retainedBytes * 3 / 2 + Math.max(MIN_HEADROOM_BYTES, allocationBytes);
+    }
+
+    /** Returns the allocation rate since the previous sample, unless that is too recent to give one. */
+    private long sampleAllocationRate() {
+        long nowNanos = System.nanoTime();
+        double seconds = (nowNanos - sampleNanos) / 1e9;
+        if (seconds >= 1) {
+            long totalBytes = threads.getTotalThreadAllocatedBytes();
+            allocatedBytesPerSecond = (long) ((totalBytes - sampledBytes) / seconds);
+            sampledBytes = totalBytes;
+            sampleNanos = nowNanos;
+        }
+        return allocatedBytesPerSecond;
     }
 
     private synchronized void handleCycle(Notification notification, boolean major) {
@@ -61,7 +84,8 @@ final class HeapSizer {
         // A minor cycle leaves the old generation's garbage, which must not count as retained.
         retainedBytes = afterMajorCycle ? heap.getUsed() : Math.min(retainedBytes, heap.getUsed());
         long minBytes = warmUpCycleCount < WARM_UP_CYCLE_COUNT ? 0 : heap.getInit();
-        long heapBytes = Math.clamp(computeHeapBytes(retainedBytes), minBytes, heap.getMax());
+        long heapBytes = Math.clamp(
+                computeHeapBytes(retainedBytes, sampleAllocationRate(), heap.getMax()), minBytes, heap.getMax());
         // Ignoring small decreases halves the number of collections; see journal/decisions/node-jvm.md.
         if (heapBytes > softMaxBytes || heapBytes < softMaxBytes * 2 / 3) {
             softMaxBytes = heapBytes;
