@@ -3,6 +3,8 @@ package io.callswitch.shard;
 import io.callswitch.protocol.Trunks;
 import io.callswitch.protocol.proto.Directive;
 import io.callswitch.protocol.proto.DirectiveAck;
+import io.callswitch.protocol.proto.ProgressReport;
+import io.callswitch.protocol.proto.ProgressRequest;
 import io.callswitch.protocol.proto.Signal;
 import io.callswitch.protocol.proto.SignalAck;
 import io.callswitch.protocol.proto.TrunkHeartbeat;
@@ -28,6 +30,7 @@ final class TestTrunk {
     final Set<String> switchNodeIds = new TreeSet<>();
     boolean acknowledging = true;
     boolean knowsLegs = true;
+    boolean reporting;
     private final Network network;
 
     TestTrunk(Environment environment) {
@@ -53,6 +56,16 @@ final class TestTrunk {
 
     private void handleMessage(String nodeId, TrunkMessage message) {
         signalAcks.addAll(message.getSignalAcksList());
+        for (ProgressRequest request : reporting ? message.getProgressRequestsList() : List.<ProgressRequest>of()) {
+            network.send(
+                    nodeId,
+                    TrunkEndpoint.CHANNEL,
+                    TrunkMessage.newBuilder()
+                            .addProgressReports(ProgressReport.newBuilder()
+                                    .setRequest(request)
+                                    .setUptimeMicros(60 * TestCluster.SECOND))
+                            .build());
+        }
         List<Directive> received = message.getDirectivesList().stream()
                 .map(encoded -> Messages.parseMessage(Directive.parser(), encoded))
                 .toList();

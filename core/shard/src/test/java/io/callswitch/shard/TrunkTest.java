@@ -188,6 +188,20 @@ class TrunkTest {
     }
 
     @Test
+    void relaysDirectivesWhenOnlyTheLinkToTheTrunkIsCut() {
+        trunk.reporting = true;
+        cluster.runFor(SECOND);
+        cluster.network.blockLink(cluster.getOwnerId(shard), TestTrunk.PEER_ID);
+        cluster.runFor(4 * SECOND);
+
+        cluster.sendCommand(call.getCallId(), cluster.createCommand(Command.Type.HANGUP))
+                .awaitValue();
+        cluster.runFor(SECOND);
+
+        assertThat(cluster.getCounter("trunk_relayed_directives")).isPositive();
+    }
+
+    @Test
     void takesNoHeartbeatFromRelayWhoseOwnLinkIsSilent() {
         String ownerId = cluster.getOwnerId(shard);
         cluster.network.addInterceptor(envelope -> !(envelope.senderId().equals(TestTrunk.PEER_ID)

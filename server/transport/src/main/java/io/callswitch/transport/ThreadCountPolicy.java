@@ -3,9 +3,9 @@ package io.callswitch.transport;
 /** Selects the number of threads for the {@link ChildLoops}. It rises at once, and falls only after a second of lower load. */
 final class ThreadCountPolicy {
     /** The parent also blocks in its syncs, and a new burst must find time to spare. */
-    private static final double MAX_INLINE_UTILIZATION = Double.parseDouble(System.getProperty("x.inline", "0.7"));
+    private static final double MAX_INLINE_UTILIZATION = 0.8;
 
-    private static final double MAX_THREAD_UTILIZATION = Double.parseDouble(System.getProperty("x.thread", "0.4"));
+    private static final double MAX_THREAD_UTILIZATION = 0.4;
     private static final long DECREASE_DELAY_MICROS = 1_000_000;
 
     private final int loopCount;

@@ -25,6 +25,9 @@ final class Trunk {
     /** The time since the last direct message. */
     long linkInactiveMicros = LINK_TIMEOUT_MICROS;
 
+    /** The time since the last direct progress report. */
+    long unansweredMicros;
+
     /** The time online without contact before {@link #inactiveMicros} started, or -1 once the trunk has sent a message. */
     long initialInactiveMicros;
 
@@ -64,8 +67,19 @@ final class Trunk {
         this.initialInactiveMicros = initialInactiveMicros;
     }
 
+    /** Returns whether the direct link works in both directions. Before the first report, the connection itself shows that. */
     boolean isLinked() {
+        return isInboundLinked() && (progress == null || unansweredMicros < LINK_TIMEOUT_MICROS);
+    }
+
+    boolean isInboundLinked() {
         return linkInactiveMicros < LINK_TIMEOUT_MICROS;
+    }
+
+    /** A report shows that requests reach the trunk. A link that was silent gets the time to bring one. */
+    void recordDirectMessage(boolean hasReport) {
+        unansweredMicros = hasReport || !isInboundLinked() ? 0 : unansweredMicros;
+        linkInactiveMicros = 0;
     }
 
     boolean hasSentMessage() {

@@ -174,9 +174,10 @@ public final class TrunkEndpoint {
         ProgressRequest request = builder.setNodeId(nodeId)
                 .setTimeMicros(replication.getClusterTimeMicros())
                 .build();
-        if (trunk.isLinked()) {
+        if (trunk.isInboundLinked()) {
             links.sendOverLink(trunk, request);
-        } else if (trunk.isReachable()) {
+        }
+        if (!trunk.isLinked() && trunk.isReachable()) {
             links.relayMessage(
                     trunk.relayNodeId, trunk, TrunkMessage.newBuilder().addProgressRequests(request));
         }
@@ -259,7 +260,8 @@ public final class TrunkEndpoint {
                 trunk.resetInactivity();
             }
             trunk.linkInactiveMicros += settings.tickMicros();
-            if (!trunk.isLinked() && trunk.linkInactiveMicros % settings.resendMicros() < settings.tickMicros()) {
+            trunk.unansweredMicros += settings.tickMicros();
+            if (!trunk.isLinked() && trunk.unansweredMicros % settings.resendMicros() < settings.tickMicros()) {
                 requestHeartbeat(trunk);
             }
         }
@@ -299,6 +301,7 @@ public final class TrunkEndpoint {
         message.getProgressReportsList().forEach(report -> handleReport(trunk, report));
         message.getDirectiveAcksList().forEach(ack -> owners.handleAck(trunk.name, ack));
         if (message.getHeartbeatRequested()
+                && trunk.isLinked()
                 && trunk.linkInactiveMicros <= MAX_RELAYED_AGE_MICROS
                 && trunk.heartbeat != null) {
             links.relayMessage(senderId, trunk, TrunkMessage.newBuilder().setHeartbeat(trunk.heartbeat));
@@ -317,7 +320,7 @@ public final class TrunkEndpoint {
         }
         Trunk trunk = getTrunk(Trunks.toTrunkName(senderId));
         trunk.recordMessage(message.getHeartbeat().getInstanceId(), scheduler.getMonotonicMicros());
-        trunk.linkInactiveMicros = 0;
+        trunk.recordDirectMessage(message.getProgressReportsCount() > 0);
         message.getProgressReportsList().forEach(report -> handleReport(trunk, report));
         for (Signal signal : message.getSignalsList()) {
             signals.handleSignal(trunk.name, trunk.peerId, signal);
