@@ -44,6 +44,7 @@ final class ChildLoops implements AutoCloseable {
     private long busiestMicros;
 
     /** The number of tasks that each loop had been given at {@code timeMicros}. */
+    @SuppressWarnings("ArrayRecordComponent") // It is neither compared nor shared.
     private record Input(long timeMicros, long[] submittedCounts) {}
 
     ChildLoops(EventLoopScheduler parent, String name, int loopCount) {
