@@ -73,12 +73,12 @@ class AncestorIdTest {
     }
 
     @Test
-    @ExpectedFailure(bug = "J7", message = "sequence after the retry")
     void repeatsNoExpiredConferenceCommandAfterItsCallHasExpired() {
         assertNoRepeatAfterExpiry(/* closesCall= */ true);
     }
 
     private void assertNoRepeatAfterExpiry(boolean closesCall) {
+        TestCluster.SWITCH_IDS.forEach(id -> cluster.getNode(id).formats.raiseActiveFormat(4));
         String conferenceId = joinCalls(cluster.createCallIn(0).getCallId(), cluster.createCallIn(3))
                 .getConferenceId();
         var updates = createUpdates(6000);
@@ -93,7 +93,11 @@ class AncestorIdTest {
                 .awaitValue()
                 .getSequence();
 
-        cluster.sendCommand(conferenceId, updates.getFirst()).awaitResult();
+        TestCluster.SWITCH_IDS.forEach(id -> cluster.getMachine(id).losePower());
+        cluster.healFaults();
+        cluster.awaitOwners();
+
+        updates.forEach(update -> cluster.sendCommand(conferenceId, update).awaitResult());
 
         assertThat(cluster.getCall(conferenceId).getSequence())
                 .as("sequence after the retry")

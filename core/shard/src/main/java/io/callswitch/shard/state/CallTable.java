@@ -189,11 +189,11 @@ public final class CallTable {
         }
     }
 
-    void expireConferenceOutcomes(long conferenceNumber, ShardClock clock) {
+    void expireConferenceOutcomes(long conferenceNumber, ShardClock clock, boolean keepsKeys) {
         Conference conference = conferences.get(conferenceNumber);
         if (conference != null) {
             countConference(conference, -1);
-            conference.expireOutcomes(clock);
+            conference.expireOutcomes(clock, keepsKeys);
             countConference(conference, 1);
         }
     }
@@ -269,7 +269,6 @@ public final class CallTable {
 
     private void countConference(Conference conference, long sign) {
         outcomeBytes += sign * conference.getOutcomes().getSizeBytes();
-        memoryUsage.addBytes(
-                conference.getApplicationKey(), sign * conference.getOutcomes().estimateMemoryBytes());
+        memoryUsage.addBytes(conference.getApplicationKey(), sign * conference.estimateMemoryBytes());
     }
 }

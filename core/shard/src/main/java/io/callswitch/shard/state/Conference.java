@@ -2,8 +2,12 @@ package io.callswitch.shard.state;
 
 import io.callswitch.shard.proto.StoredConference;
 import io.callswitch.shard.routing.ShardRequest;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 
-/** A conference id, which is its own request-id scope. It can outlive any number of calls, so its outcomes expire. */
+/**
+ * A conference id, which is its own request-id scope. It can outlive any number of calls, so its outcomes expire. Each leaves
+ * the time or the key of its id behind, which keeps the command from running again.
+ */
 public final class Conference {
     /** The size of the latest outcomes, which never expire. */
     private static final int RETAINED_BYTES = 64 << 10;
@@ -13,6 +17,7 @@ public final class Conference {
 
     private final long number;
     private final DroppedIds expiredIds;
+    private ExpiredKeys expiredKeys;
     private long callNumber;
     private OutcomeLog outcomes;
 
@@ -26,6 +31,7 @@ public final class Conference {
     Conference(StoredConference stored) {
         number = stored.getNumber();
         expiredIds = DroppedIds.decodeRanges(stored.getExpiredIdsList());
+        expiredKeys = new ExpiredKeys(stored.getExpiredKeys());
         callNumber = stored.getCallNumber();
         outcomes = OutcomeLog.decodeLog(stored.getOutcomes());
         attribution = stored.getAttribution();
@@ -42,7 +48,18 @@ public final class Conference {
 
     /** Returns whether {@code request}, whose outcome is not stored, may have run on this conference. */
     public boolean mayHaveExpired(ShardRequest request, long clockMicros) {
-        return expiredIds.coversId(request, /* includesConferences= */ true, clockMicros);
+        return expiredKeys.containsKey(request.getKey())
+                || expiredIds.coversId(request, /* includesConferences= */ true, clockMicros);
+    }
+
+    /** Returns whether {@link #mayHaveExpired} can miss an id that is no UUIDv7. */
+    public boolean omitsExpiredKeys() {
+        return expiredKeys.isFull();
+    }
+
+    /** Counts the keys twice, for their copy in an encoded snapshot. */
+    long estimateMemoryBytes() {
+        return outcomes.estimateMemoryBytes() + 2L * expiredKeys.encoded().size();
     }
 
     long getNumber() {
@@ -64,11 +81,18 @@ public final class Conference {
                 MemoryUsage.updateAttribution(attribution, applicationKey, outcomes.getSizeBytes() - previousBytes);
     }
 
-    void expireOutcomes(ShardClock clock) {
+    void expireOutcomes(ShardClock clock, boolean keepsKeys) {
         long delayMicros = clock.getLifetimes().getOutcomeMicros() / EXPIRY_DELAY_DIVISOR;
         if (outcomes.getSizeBytes() > 2 * RETAINED_BYTES
                 && isExpired(outcomes.getOldestOutcome(), clock, delayMicros)) {
-            outcomes = outcomes.dropOldestOutcomes(outcome -> isExpired(outcome, clock, 0), RETAINED_BYTES, expiredIds);
+            var untimedKeys = new LongArrayList();
+            outcomes = outcomes.dropOldestOutcomes(outcome -> isExpired(outcome, clock, 0), RETAINED_BYTES, outcome -> {
+                expiredIds.addOutcome(outcome);
+                if (keepsKeys && outcome.idGroup() == 0) {
+                    untimedKeys.add(outcome.key());
+                }
+            });
+            expiredKeys = expiredKeys.withKeys(untimedKeys);
         }
     }
 
@@ -80,6 +104,7 @@ public final class Conference {
                 .setOutcomes(outcomes.encodeLog())
                 .setAttribution(attribution)
                 .addAllExpiredIds(expiredIds.encodeRanges())
+                .setExpiredKeys(expiredKeys.encoded())
                 .build();
     }
 

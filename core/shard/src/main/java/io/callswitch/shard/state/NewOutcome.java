@@ -11,6 +11,7 @@ import io.callswitch.shard.routing.RequestIds;
  *
  * @param idTimeMicros the result of {@link RequestIds#parseTimeMicros}
  * @param body the result or rejection, or empty for a creation
+ * @param keepsExpiredKeys whether a command to a conference was saved in format 4
  */
 public record NewOutcome(
         Kind kind,
@@ -20,7 +21,8 @@ public record NewOutcome(
         long conferenceNumber,
         long idTimeMicros,
         ByteString body,
-        int applicationKey) {
+        int applicationKey,
+        boolean keepsExpiredKeys) {
     /** The scope of the request ids that create calls. */
     public static final long CREATION_SCOPE = 0;
 
@@ -44,11 +46,21 @@ public record NewOutcome(
                 kind == Kind.REJECTION ? SavedOutcome.REJECTION_FIELD_NUMBER : SavedOutcome.RESULT_FIELD_NUMBER);
         int applicationKey = (int) input.readVarint(SavedOutcome.APPLICATION_KEY_FIELD_NUMBER);
         long idTimeMillis = input.readVarint(SavedOutcome.COMMAND_ID_TIME_MILLIS_FIELD_NUMBER);
+        boolean keepsExpiredKeys = input.readVarint(SavedOutcome.KEEPS_EXPIRED_KEYS_FIELD_NUMBER) != 0;
         ShardFormat.requireEnd("SavedOutcome", input);
         if (kind != Kind.CREATION) {
             idTimeMicros = idTimeMillis == 0 ? RequestIds.NO_TIME : idTimeMillis * 1000;
         }
-        return new NewOutcome(kind, key, fingerprint, callNumber, conferenceNumber, idTimeMicros, body, applicationKey);
+        return new NewOutcome(
+                kind,
+                key,
+                fingerprint,
+                callNumber,
+                conferenceNumber,
+                idTimeMicros,
+                body,
+                applicationKey,
+                keepsExpiredKeys);
     }
 
     void writeOutcome(WireWriter output) {
@@ -64,6 +76,7 @@ public record NewOutcome(
         }
         output.writeVarint(SavedOutcome.APPLICATION_KEY_FIELD_NUMBER, Integer.toUnsignedLong(applicationKey));
         output.writeVarint(SavedOutcome.COMMAND_ID_TIME_MILLIS_FIELD_NUMBER, getCommandIdTimeMillis());
+        output.writeVarint(SavedOutcome.KEEPS_EXPIRED_KEYS_FIELD_NUMBER, keepsExpiredKeys ? 1 : 0);
     }
 
     /** Returns the stored form of a success or rejection that is applied at {@code clockMicros}. */

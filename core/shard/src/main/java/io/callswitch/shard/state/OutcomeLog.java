@@ -13,6 +13,7 @@ import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -177,11 +178,11 @@ public final class OutcomeLog {
         }
     }
 
-    /** Returns a log of at least {@code minBytes} without the oldest expired outcomes, which it adds to {@code droppedIds}. */
-    OutcomeLog dropOldestOutcomes(Predicate<Outcome> isExpired, int minBytes, DroppedIds droppedIds) {
+    /** Returns a log of at least {@code minBytes} without the oldest expired outcomes, which it passes to {@code onDropped}. */
+    OutcomeLog dropOldestOutcomes(Predicate<Outcome> isExpired, int minBytes, Consumer<Outcome> onDropped) {
         int offset = 0;
         while (size - getNextOffset(offset) >= minBytes && isExpired.test(readOutcome(offset))) {
-            droppedIds.addOutcome(readOutcome(offset));
+            onDropped.accept(readOutcome(offset));
             offset = getNextOffset(offset);
         }
         return new OutcomeLog(Arrays.copyOfRange(bytes, offset, size), size - offset);

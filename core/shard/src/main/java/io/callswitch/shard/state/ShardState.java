@@ -278,7 +278,7 @@ public final class ShardState {
                 outcome.toOutcome(getClockMicros()));
         // An entry of release 0.1.0, which has no application key, expires none.
         if (outcome.conferenceNumber() != 0 && outcome.applicationKey() != 0) {
-            calls.expireConferenceOutcomes(outcome.conferenceNumber(), clock);
+            calls.expireConferenceOutcomes(outcome.conferenceNumber(), clock, outcome.keepsExpiredKeys());
         }
     }
 

@@ -125,7 +125,8 @@ class EntryFuzzTest implements CallContext {
                     0,
                     0,
                     transition.result().toByteString(),
-                    4);
+                    4,
+                    true);
             new WireEntry(
                             getNowMicros(),
                             transition,

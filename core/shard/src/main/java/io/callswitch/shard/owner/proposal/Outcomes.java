@@ -118,14 +118,8 @@ public final class Outcomes {
                                 + ", which no longer has that outcome. Retry with the id that the command first addressed.");
                 return true;
             }
-            if (outcome == null
-                    && conference != null
-                    && conference.mayHaveExpired(request, proposer.getClockMicros())) {
-                reportExpiry(
-                        task,
-                        "request_id is a UUIDv7 that is no newer than one which " + request.getTargetId()
-                                + " no longer stores.");
-                return true;
+            if (outcome == null && conference != null) {
+                return handleExpiredCommand(task, conference, call);
             }
             if (outcome == null) {
                 return false;
@@ -149,11 +143,7 @@ public final class Outcomes {
             task.sendReply(new Reply.Forward(ancestorId));
             return true;
         }
-        // A hangup cannot take effect twice, and a call must always be able to end.
-        // One for an absent leg may have succeeded, so it must not be rejected.
-        String legId = request.getCommand().getLegId();
-        if ((request.getCommand().getType() == Command.Type.HANGUP
-                        && (legId.isEmpty() || proposed.findLeg(legId) != null))
+        if (isEffectiveHangup(request.getCommand(), proposed)
                 || !state.getInheritedOutcomes()
                         .mayLackAncestorIds(call, request.addressesConference(), proposer.getClockMicros())) {
             return false;
@@ -163,6 +153,37 @@ public final class Outcomes {
                 "request_id may have run in a source of " + request.getTargetId()
                         + ", which has too many recent ids to check. Retry with the id that the command first addressed, and give a new command a UUIDv7.");
         return true;
+    }
+
+    /** Returns false unless {@code conference} may have run the command, and no longer has its outcome. Then {@code task} is answered. */
+    private boolean handleExpiredCommand(RequestTask task, Conference conference, WireCall proposed) {
+        ShardRequest request = task.getRequest();
+        if (conference.mayHaveExpired(request, proposer.getClockMicros())) {
+            reportExpiry(
+                    task,
+                    request.getTargetId()
+                            + " no longer stores the outcome of this request_id, or of a UUIDv7 that is at least as new.");
+            return true;
+        }
+        if (conference.omitsExpiredKeys()
+                && RequestIds.parseTimeMicros(request.getCommand().getRequestId()) <= 0
+                && !isEffectiveHangup(request.getCommand(), proposed)) {
+            reportExpiry(
+                    task,
+                    request.getTargetId()
+                            + " has run too many ids that are no UUIDv7 to check this request_id. Give a new command a UUIDv7.");
+            return true;
+        }
+        return false;
+    }
+
+    /**
+     * Such a hangup cannot have taken effect before, so it needs no check, and a call can always end. One for an absent leg may
+     * have succeeded, so it must not be rejected.
+     */
+    private static boolean isEffectiveHangup(Command command, WireCall call) {
+        return command.getType() == Command.Type.HANGUP
+                && (command.getLegId().isEmpty() || call.findLeg(command.getLegId()) != null);
     }
 
     public void proposeCreation(RequestTask task, Transition transition) {
@@ -228,8 +249,7 @@ public final class Outcomes {
                 .build());
     }
 
-    private static NewOutcome createOutcome(
-            NewOutcome.Kind kind, ShardRequest request, long callNumber, ByteString body) {
+    private NewOutcome createOutcome(NewOutcome.Kind kind, ShardRequest request, long callNumber, ByteString body) {
         return new NewOutcome(
                 kind,
                 request.getKey(),
@@ -238,6 +258,7 @@ public final class Outcomes {
                 request.addressesConference() ? request.getTargetNumber() : 0,
                 RequestIds.parseTimeMicros(request.getCommand().getRequestId()),
                 body,
-                request.getApplicationKey());
+                request.getApplicationKey(),
+                request.addressesConference() && node.formats().canWriteFormat4());
     }
 }
