@@ -163,8 +163,13 @@ export class CallswitchClient {
     return this.sendRequest("GET", path, undefined, { attemptTimeoutMs: SNAPSHOT_ATTEMPT_TIMEOUT_MS, ...options });
   }
 
-  /** Yields the retained calls that match `query`, newest first, and requests each page when it is needed. */
+  /** Yields the retained calls that match `query`, newest first. Use `findCallPages` to learn whether others may have expired. */
   async *findCalls(query: CallQuery = {}, options?: RequestOptions): AsyncGenerator<api.CallSummary> {
+    for await (const page of this.findCallPages(query, options)) yield* page.calls;
+  }
+
+  /** Requests each page when it is needed. There is at least one, with `range_covered` and `retained_from`. */
+  async *findCallPages(query: CallQuery = {}, options?: RequestOptions): AsyncGenerator<api.CallPage> {
     let after: string | undefined;
     do {
       const path = appendQuery("/v1/calls", { ...query, after });
@@ -172,7 +177,7 @@ export class CallswitchClient {
         attemptTimeoutMs: SNAPSHOT_ATTEMPT_TIMEOUT_MS,
         ...options,
       });
-      yield* page.calls;
+      yield page;
       after = page.next_after;
     } while (after !== undefined);
   }

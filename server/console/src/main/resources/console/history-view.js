@@ -19,7 +19,7 @@ const FIELDS = [
 /** @type {import("./components.js").Column<CallSummary>[]} */
 const COLUMNS = [
   { title: "Call", render: (call) => renderCallLink(call.call_id) },
-  { title: "Started (UTC)", render: (call) => call.started_at?.replace(/T(.*)\..*/, " $1") ?? "Expired" },
+  { title: "Started (UTC)", render: (call) => (call.started_at ? formatStartTime(call.started_at) : "Expired") },
   { title: "Duration", render: formatCallDuration, alignRight: true },
   { title: "Status", render: (call) => renderStatus(call.status) },
   { title: "End", render: formatEnd },
@@ -47,12 +47,16 @@ export function createHistoryView(search) {
 
   async function refreshContent() {
     /** @type {CallPage} */
-    const { calls, next_after } = await sendRequest("GET", "/v1/calls", query);
+    const { calls, next_after, range_covered, retained_from } = await sendRequest("GET", "/v1/calls", query);
     const footer = createElement(
       "p",
       { class: "muted" },
       calls.length === 0 ? "No call matches." : "No older call matches.",
     );
+    if (!next_after && !range_covered && retained_from) {
+      footer.className = "notice warning";
+      footer.textContent = `No ${calls.length === 0 ? "" : "older "}retained call matches. Calls that started before ${formatStartTime(retained_from)} UTC may have expired.`;
+    }
     if (next_after) {
       const href = `#/history?${new URLSearchParams({ ...Object.fromEntries(search), after: next_after })}`;
       footer.replaceChildren(createElement("a", { href }, "Older calls"));
@@ -106,6 +110,11 @@ function renderForm(search) {
 function renderList(values) {
   const text = [...new Set(values)].filter(Boolean).join(", ");
   return createElement("span", { class: "history-list", title: text }, text);
+}
+
+/** @param {string} time */
+function formatStartTime(time) {
+  return time.replace(/T(.*)\..*/, " $1");
 }
 
 /** @param {CallSummary} call */

@@ -24,7 +24,7 @@ paths:
       parameters:
         - name: number
           in: query
-          description: Any number of the call or of its legs. Punctuation and a leading plus sign are ignored.
+          description: Any number of the call or of its legs. Punctuation is ignored, and either number may lack its country code or area code.
           schema: {$ref: '#/components/schemas/Name'}
         - {name: agent_id, in: query, schema: {$ref: '#/components/schemas/Name'}}
         - {name: queue, in: query, schema: {$ref: '#/components/schemas/Name'}}

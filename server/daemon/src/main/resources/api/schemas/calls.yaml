@@ -149,11 +149,17 @@ CallSummary:
         legs: {type: array, items: {$ref: '#/components/schemas/LegSummary'}}
 CallPage:
   type: object
-  required: [calls, has_more]
+  required: [calls, has_more, range_covered]
   properties:
     calls: {type: array, items: {$ref: '#/components/schemas/CallSummary'}}
     has_more: {type: boolean}
     next_after: {type: string, description: The `after` of the next page.}
+    range_covered:
+      description: False if matching calls may have expired, because `from_time` is absent or precedes `retained_from`.
+      type: boolean
+    retained_from:
+      description: Every call that started at or after this time is retained. Absent if no event has expired.
+      $ref: '#/components/schemas/Time'
 JournalPage:
   type: object
   required: [events, has_more, truncated, successors]

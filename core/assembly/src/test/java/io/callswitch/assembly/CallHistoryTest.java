@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.WireFormat;
 import io.callswitch.calls.Calls;
+import io.callswitch.delivery.filter.CallSearch;
 import io.callswitch.delivery.query.Lease;
 import io.callswitch.feed.Feed;
 import io.callswitch.feed.Partitioning;
@@ -201,6 +202,7 @@ class CallHistoryTest {
     @Test
     void findsOnlyRetainedEventsAndRefusesAnExpiredTime() {
         runCalls(40);
+        assertCoverage(0, 0, true);
         long expiredMicros = cluster.readFeed(GATEWAY_ID).getLast().getTimeMicros() - 1;
         List<String> expiredFiles = listIndexFiles().stream()
                 .filter(name -> name.endsWith(".postings"))
@@ -216,10 +218,37 @@ class CallHistoryTest {
         assertThat(listIndexFiles()).doesNotContainAnyElementsOf(expiredFiles);
         assertThat(getErrorCode(findOffset(expiredMicros))).isEqualTo(ErrorCode.CURSOR_EXPIRED);
         assertThat(getValue(findOffset(idleMicros))).isEqualTo(getFeed().getFloorOffset());
+        long retainedFromMicros = getValue(findPage(createUnfilteredQuery(1))).retainedFromMicros();
+        assertThat(retainedFromMicros).isBetween(expiredMicros + 2, idleMicros);
+        assertCoverage(CallQuery.NO_FROM_TIME, retainedFromMicros, false);
+        assertCoverage(retainedFromMicros - 1, retainedFromMicros, false);
+        assertCoverage(retainedFromMicros, retainedFromMicros, true);
         verifySearches();
         cluster.loseDisks(List.of(GATEWAY_ID));
         cluster.waitUntilServing();
         verifySearches();
+        assertCoverage(retainedFromMicros - 1, retainedFromMicros, false);
+    }
+
+    @Test
+    void findsANumberInItsOtherForms() {
+        for (String from : List.of("+16175550123", "sip:+16175550123@carrier", "+16185550123")) {
+            getValue(cluster.sendCommand(
+                    "", traffic.createOriginate().setFrom(from).build()));
+        }
+        cluster.simulation.runFor(SECOND);
+
+        assertThat(findCalls(Map.of(SearchField.NUMBER, "(617) 555-0123")))
+                .extracting(call -> call.getStart().from())
+                .containsExactlyInAnyOrder("+16175550123", "sip:+16175550123@carrier");
+        assertThat(cluster.readLiveCalls(GATEWAY_ID).stream().filter(new CallSearch("001 617 555 0123")::matchesCall))
+                .hasSize(2);
+    }
+
+    private void assertCoverage(long fromMicros, long expectedRetainedFromMicros, boolean expectedCovered) {
+        CallPage page = getValue(findPage(new CallQuery(
+                Map.of(SearchField.NUMBER, "never"), fromMicros, CallQuery.NO_TO_TIME, CallQuery.FIRST_PAGE, 1)));
+        assertThat(page).isEqualTo(new CallPage(List.of(), null, expectedRetainedFromMicros, expectedCovered));
     }
 
     @Test

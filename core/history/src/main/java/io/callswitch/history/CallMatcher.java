@@ -15,16 +15,18 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.EnumMap;
 import java.util.Map;
+import java.util.function.Predicate;
 
 /** Summarizes one candidate from its events, and compares their exact values and times with a query. */
 final class CallMatcher {
     final CallPosition position;
     CallSummary summary = new CallSummary();
     private final CallQuery query;
-    private final Map<SearchField, String> missingValues = new EnumMap<>(SearchField.class);
+    private final Map<SearchField, Predicate<String>> missingValues = new EnumMap<>(SearchField.class);
     private final EventScanner scanner = new EventScanner((field, array, start, end) -> {
-        if (missingValues.containsKey(field)) {
-            missingValues.remove(field, field.normalizeValue(new String(array, start, end - start, UTF_8)));
+        Predicate<String> matcher = missingValues.get(field);
+        if (matcher != null && matcher.test(new String(array, start, end - start, UTF_8))) {
+            missingValues.remove(field);
         }
     });
 
@@ -41,7 +43,7 @@ final class CallMatcher {
     }
 
     private void requireAllValues() {
-        query.values().forEach((field, value) -> missingValues.put(field, field.normalizeValue(value)));
+        query.values().forEach((field, value) -> missingValues.put(field, field.createMatcher(value)));
     }
 
     /** Applies the event of {@code batch} at {@code offset}. */

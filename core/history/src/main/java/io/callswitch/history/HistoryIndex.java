@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * or a recovery of the feed it starts again at the retention floor.
  */
 final class HistoryIndex {
-    private static final long FORMAT_VERSION = 2;
+    private static final long FORMAT_VERSION = 3;
 
     /** Holds the format version, the generation, the last stored offset, and the calls that are live at that offset. */
     private static final String CHECKPOINT_NAME = "checkpoint";

@@ -196,7 +196,7 @@ final class PageSearch extends Search<CallPage> {
         for (CallMatcher matcher : matchers) {
             if (matcher.matchesQuery()) {
                 if (calls.size() == query.limit() || pageBytes >= MAX_PAGE_BYTES) {
-                    finishSearch(Result.of(new CallPage(calls, matcher.position)));
+                    finishPage(matcher.position);
                     return;
                 }
                 calls.add(matcher.summary);
@@ -204,9 +204,21 @@ final class PageSearch extends Search<CallPage> {
             }
         }
         if (nextCursor == null || core.getMonotonicMicros() >= deadlineMicros) {
-            finishSearch(Result.of(new CallPage(calls, nextCursor)));
+            finishPage(nextCursor);
         } else {
             findCandidates(nextCursor);
         }
+    }
+
+    /** Reads the expired time last, so that it includes the events that expired during the search. */
+    private void finishPage(@Nullable CallPosition cursor) {
+        feed.readExpiredTime(result -> continueSearch(result, expiredTime -> {
+            long expiredMicros = expiredTime.complete()
+                    ? expiredTime.maxMicros()
+                    : Math.max(expiredTime.maxMicros(), feed.estimateExpiredTimeMicros());
+            long retainedFromMicros = updater.getFloorOffset() == 0 || expiredMicros == 0 ? 0 : expiredMicros + 1;
+            boolean covered = retainedFromMicros == 0 || query.fromMicros() >= retainedFromMicros;
+            finishSearch(Result.of(new CallPage(calls, cursor, retainedFromMicros, covered)));
+        }));
     }
 }

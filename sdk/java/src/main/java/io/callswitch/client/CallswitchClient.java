@@ -27,6 +27,7 @@ import io.callswitch.client.transport.SiteLocator;
 import io.netty.channel.EventLoopGroup;
 import io.netty.handler.codec.http.HttpMethod;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -170,7 +171,12 @@ public final class CallswitchClient implements AutoCloseable {
                         null)
                 .thenApply(json -> new CallPage(
                         json.path("calls").valueStream().map(CallSummary::new).toList(),
-                        json.path("next_after").stringValueOpt().orElse(null)));
+                        json.path("next_after").stringValueOpt().orElse(null),
+                        json.path("range_covered").asBoolean(false),
+                        json.path("retained_from")
+                                .stringValueOpt()
+                                .map(Instant::parse)
+                                .orElse(null)));
     }
 
     /** Returns all of a call's retained events after {@code afterSequence}, and whether any have expired. */

@@ -1,6 +1,6 @@
 package io.callswitch.delivery.filter;
 
-import io.callswitch.calls.json.Names;
+import io.callswitch.calls.json.ComparableNumber;
 import io.callswitch.protocol.proto.Attribute;
 import io.callswitch.protocol.proto.CallState;
 import io.callswitch.protocol.proto.Leg;
@@ -10,12 +10,22 @@ import java.util.Locale;
  * Finds a text, ignoring case, within a call's ids, numbers, queue, agents and attribute values.
  *
  * @param number the text with no punctuation but a leading plus sign, if it is a phone number
+ * @param wholeNumber the text as a whole number, which also matches its other forms
+ * @param suffix the end of each of those forms
  */
-public record CallSearch(String lowerCaseText, String number) {
+public record CallSearch(String lowerCaseText, String number, ComparableNumber wholeNumber, String suffix) {
     public static final CallSearch ALL = new CallSearch("");
 
     public CallSearch(String text) {
-        this(text.toLowerCase(Locale.ROOT), (text.startsWith("+") ? "+" : "") + Names.toComparableNumber(text));
+        this(text, ComparableNumber.parseNumber(text));
+    }
+
+    private CallSearch(String text, ComparableNumber number) {
+        this(
+                text.toLowerCase(Locale.ROOT),
+                (text.startsWith("+") ? "+" : "") + number.text(),
+                number,
+                number.getSuffix());
     }
 
     public boolean matchesAll() {
@@ -52,7 +62,12 @@ public record CallSearch(String lowerCaseText, String number) {
     }
 
     private boolean matchesNumber(String value) {
-        return matchesValue(value) || (!number.isEmpty() && value.contains(number));
+        // Only an address can have punctuation, so most values need no parsing.
+        return matchesValue(value)
+                || (!number.isEmpty() && value.contains(number))
+                || (!wholeNumber.significantDigits().isEmpty()
+                        && (value.endsWith(suffix) || value.indexOf(':') >= 0)
+                        && wholeNumber.matchesNumber(ComparableNumber.parseNumber(value)));
     }
 
     private boolean matchesValue(String value) {

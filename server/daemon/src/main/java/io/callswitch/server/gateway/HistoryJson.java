@@ -29,6 +29,8 @@ final class HistoryJson {
             CallPosition cursor = page.nextCursor();
             generator.writeBooleanProperty("has_more", cursor != null);
             writeOptionalString(generator, "next_after", cursor == null ? "" : cursor.formatCursor());
+            generator.writeBooleanProperty("range_covered", page.rangeCovered());
+            writeOptionalTime(generator, "retained_from", page.retainedFromMicros());
         };
         return new JsonArrayResponse.Body<>(
                 propertyWriter,

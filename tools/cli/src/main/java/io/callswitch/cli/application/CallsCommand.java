@@ -75,6 +75,7 @@ public final class CallsCommand implements Runnable {
         ArrayNode rows = JsonNodeFactory.instance.arrayNode();
         int remainingCount = limit;
         String nextAfter = null;
+        Instant retainedFrom = null;
         try (CallswitchClient client = connection.createClient()) {
             do {
                 CallQuery pageQuery = query.withLimit(Math.min(remainingCount, MAX_PAGE_SIZE));
@@ -89,6 +90,7 @@ public final class CallsCommand implements Runnable {
                 }
                 remainingCount -= page.calls().size();
                 nextAfter = page.nextAfter();
+                retainedFrom = page.rangeCovered() ? null : page.retainedFrom();
                 output.requireWritten();
             } while (nextAfter != null && remainingCount > 0);
         }
@@ -110,6 +112,9 @@ public final class CallsCommand implements Runnable {
         }
         if (nextAfter != null) {
             output.printProgress("More calls may match. Raise --limit, or narrow the search.");
+        } else if (retainedFrom != null) {
+            output.printProgress(
+                    "Calls that started before " + retainedFrom + " may have expired, and are then not listed.");
         }
     }
 }
