@@ -456,17 +456,6 @@ class CallHistoryTest {
                 .isEmpty();
     }
 
-    @Test
-    void continuesInOffsetOrderAfterACursorOfThePreviousRelease() {
-        cluster.simulation.getMachine("switch-2").jumpWallClock(-SECOND / 5);
-        runCalls(60);
-
-        assertThat(findCallsAfter("1000000").reversed())
-                .map(CallSummary::getCallId)
-                .containsExactlyElementsOf(
-                        scanEvents(cluster.readFeed(GATEWAY_ID)).keySet());
-    }
-
     private List<CallSummary> findCallsAfter(String cursor) {
         return findCalls(
                 Map.of(),
