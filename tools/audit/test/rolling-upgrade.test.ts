@@ -1,5 +1,7 @@
 import assert from "node:assert/strict";
 import { execFile, execFileSync } from "node:child_process";
+import { readFileSync, writeFileSync } from "node:fs";
+import { join } from "node:path";
 import { test } from "node:test";
 import { promisify } from "node:util";
 import type { HistoryRecord } from "../src/history.js";
@@ -14,7 +16,14 @@ const previousLauncherPath = await buildPreviousRelease();
 
 /** Runs the previous release's Java SDK, trunk and checker until `stopSignal`. A violation makes `bench` fail. */
 async function runPreviousBench(cluster: Cluster, stopSignal: AbortSignal): Promise<void> {
-  const options = ["--cluster", cluster.filePath, "--workload=every-command", "--scale=0.05", "--duration=15"];
+  const workloadPath = join(cluster.directory, "workload.yaml");
+  const workload = readFileSync(
+    join(previousLauncherPath, "../tools/bench/src/main/resources/workloads/every-command.yaml"),
+    "utf8",
+  );
+  // Release 0.3.0 counts no key within 1 s after the stop of a sensitive gather, and a stall can start the next payment that soon.
+  writeFileSync(workloadPath, workload.replace(/ {2}interrupted_payment:\n( {4}.*\n)+/, ""));
+  const options = ["--cluster", cluster.filePath, `--workload=${workloadPath}`, "--scale=0.05", "--duration=15"];
   const env = { ...process.env, CALLSWITCH_JAVA_OPTS: "-Xmx1g" };
   for (let seed = 1; !stopSignal.aborted; seed++) {
     await promisify(execFile)(previousLauncherPath, ["bench", "--quiet", "--no-faults", `--seed=${seed}`, ...options], {
