@@ -34,6 +34,7 @@
     <module>tools/simulation</module>
     <module>tools/launcher</module>
     <module>tools/bench</module>
+    <module>tools/webhooks</module>
     <module>tools/cli</module>
     <module>tools/comparison</module>
     <module>examples/kafka-bridge</module>

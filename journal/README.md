@@ -94,7 +94,8 @@ the code of its time; [the manual](../README.md#documentation) describes today's
 [typescript-sdk](decisions/typescript-sdk.md),
 [sdks-behind-proxies](decisions/sdks-behind-proxies.md),
 [api-descriptions](decisions/api-descriptions.md),
-[examples](decisions/examples.md)
+[examples](decisions/examples.md),
+[webhooks](decisions/webhooks.md)
 
 ## Operation
 
@@ -110,6 +111,7 @@ the code of its time; [the manual](../README.md#documentation) describes today's
 [node-jvm](decisions/node-jvm.md),
 [node-jvm-data-path](decisions/node-jvm-data-path.md),
 [systemd](decisions/systemd.md),
+[containers](decisions/containers.md),
 [console](decisions/console.md)
 
 ## Tests and benchmarks

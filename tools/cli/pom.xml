@@ -17,6 +17,11 @@
     </dependency>
     <dependency>
       <groupId>io.callswitch</groupId>
+      <artifactId>callswitch-webhooks</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.callswitch</groupId>
       <artifactId>callswitch-simulation</artifactId>
       <version>${project.version}</version>
     </dependency>

@@ -15,16 +15,20 @@ public final class Hmac {
 
     /** Signs length-prefixed {@code fields}, so that no two lists share an input. The first field names the purpose. */
     public static byte[] signFields(String secret, List<String> fields) {
+        Mac mac = createMac(secret.getBytes(StandardCharsets.UTF_8));
+        for (String field : fields) {
+            byte[] bytes = field.getBytes(StandardCharsets.UTF_8);
+            mac.update(ByteBuffer.allocate(Integer.BYTES).putInt(bytes.length).flip());
+            mac.update(bytes);
+        }
+        return mac.doFinal();
+    }
+
+    public static Mac createMac(byte[] key) {
         try {
             Mac mac = Mac.getInstance(ALGORITHM);
-            mac.init(new SecretKeySpec(secret.getBytes(StandardCharsets.UTF_8), ALGORITHM));
-            for (String field : fields) {
-                byte[] bytes = field.getBytes(StandardCharsets.UTF_8);
-                mac.update(
-                        ByteBuffer.allocate(Integer.BYTES).putInt(bytes.length).flip());
-                mac.update(bytes);
-            }
-            return mac.doFinal();
+            mac.init(new SecretKeySpec(key, ALGORITHM));
+            return mac;
         } catch (GeneralSecurityException exception) {
             throw new IllegalStateException("The JDK does not provide " + ALGORITHM, exception);
         }

@@ -5,6 +5,7 @@ import io.callswitch.cli.application.CallsCommand;
 import io.callswitch.cli.application.JournalCommand;
 import io.callswitch.cli.application.SubscriptionCommand;
 import io.callswitch.cli.application.TailCommand;
+import io.callswitch.cli.application.WebhooksCommand;
 import io.callswitch.cli.cluster.AddNodeCommand;
 import io.callswitch.cli.cluster.AddTrunkCommand;
 import io.callswitch.cli.cluster.BackupCommand;
@@ -77,6 +78,7 @@ import picocli.CommandLine.Command;
             CallsCommand.class,
             TailCommand.class,
             JournalCommand.class,
+            WebhooksCommand.class,
             BenchCommand.class,
             MergeResultsCommand.class,
             CheckCommand.class,

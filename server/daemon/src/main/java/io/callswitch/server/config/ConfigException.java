@@ -6,7 +6,7 @@ public final class ConfigException extends RuntimeException {
         super(message, cause);
     }
 
-    ConfigException(String message) {
+    public ConfigException(String message) {
         super(message);
     }
 }

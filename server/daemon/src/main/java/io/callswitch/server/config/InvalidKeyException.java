@@ -40,7 +40,7 @@ public final class InvalidKeyException extends IllegalArgumentException {
         checkKey(min <= value && value <= max, key, "must be from " + min + " to " + max + ", but is " + value);
     }
 
-    static void checkRange(Duration value, Duration min, Duration max, String key) {
+    public static void checkRange(Duration value, Duration min, Duration max, String key) {
         checkKey(
                 min.compareTo(value) <= 0 && value.compareTo(max) <= 0,
                 key,

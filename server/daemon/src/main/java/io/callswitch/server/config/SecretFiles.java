@@ -28,8 +28,8 @@ public final class SecretFiles {
     /** Replaces each file's key in {@code tree}, the content of {@code configFile}. Relative paths start beside {@code firstConfigFile}. */
     static void readSecrets(ObjectNode tree, Path configFile, Path firstConfigFile) {
         for (Reference reference : listReferences(tree, firstConfigFile)) {
-            ObjectNode section = tree.withObjectProperty(reference.section());
-            String key = reference.section() + "." + reference.name();
+            ObjectNode section = reference.section();
+            String key = reference.keyPrefix() + reference.name();
             String prefix = configFile + ": " + key + FILE_SUFFIX + ": ";
             if (section.hasNonNull(reference.name())) {
                 throw new ConfigException(prefix + "replaces " + key + "; remove one of them");
@@ -48,16 +48,24 @@ public final class SecretFiles {
 
     private static List<Reference> listReferences(ObjectNode tree, Path firstConfigFile) {
         List<Reference> references = new ArrayList<>();
-        tree.forEachEntry((sectionName, section) -> section.forEachEntry((String name, JsonNode value) -> {
-            if (name.endsWith("secret" + FILE_SUFFIX) && value.isString()) {
-                references.add(new Reference(
-                        sectionName,
-                        name.substring(0, name.length() - FILE_SUFFIX.length()),
-                        firstConfigFile.toAbsolutePath().resolveSibling(value.asString())));
-            }
-        }));
+        collectReferences(tree, "", firstConfigFile, references);
         return references;
     }
 
-    private record Reference(String section, String name, Path file) {}
+    private static void collectReferences(
+            ObjectNode section, String keyPrefix, Path firstConfigFile, List<Reference> references) {
+        section.forEachEntry((String name, JsonNode value) -> {
+            if (value instanceof ObjectNode child) {
+                collectReferences(child, keyPrefix + name + ".", firstConfigFile, references);
+            } else if (name.endsWith("secret" + FILE_SUFFIX) && value.isString()) {
+                references.add(new Reference(
+                        section,
+                        keyPrefix,
+                        name.substring(0, name.length() - FILE_SUFFIX.length()),
+                        firstConfigFile.toAbsolutePath().resolveSibling(value.asString())));
+            }
+        });
+    }
+
+    private record Reference(ObjectNode section, String keyPrefix, String name, Path file) {}
 }
