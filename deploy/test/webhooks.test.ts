@@ -1,8 +1,9 @@
 import assert from "node:assert/strict";
 import { execFile } from "node:child_process";
 import { randomBytes } from "node:crypto";
-import { writeFileSync } from "node:fs";
+import { readFileSync, writeFileSync } from "node:fs";
 import { createServer, type IncomingMessage, type ServerResponse } from "node:http";
+import { createServer as createHttpsServer } from "node:https";
 import { join } from "node:path";
 import { text } from "node:stream/consumers";
 import { test, type TestContext } from "node:test";
@@ -246,6 +247,41 @@ test("an outage of the receiver needs no redrive, and Retry-After is honored", a
   const refused = destination.requests.find(({ status }) => status === 429)!;
   assert.ok(destination.requests.findLast(({ id }) => id === refused.id)!.timeMs - refused.timeMs >= 1990);
   assert.equal(destination.assertOrder(), 0);
+});
+
+test("an HTTPS receiver needs a trusted certificate, and a response that never ends times out", async (context) => {
+  const [certificatePath, keyPath] = ["receiver.pem", "receiver.key"].map((name) => join(cluster.directory, name));
+  const subject = ["-subj", "/CN=receiver", "-addext", "subjectAltName=IP:127.0.0.1"];
+  const files = ["-out", certificatePath!, "-keyout", keyPath!];
+  await promisify(execFile)("openssl", ["req", "-x509", "-newkey", "rsa:2048", "-noenc", ...subject, ...files]);
+  let requestCount = 0;
+  const server = createHttpsServer(
+    { cert: readFileSync(certificatePath!), key: readFileSync(keyPath!) },
+    (_, response) => {
+      requestCount++;
+      const timer = setInterval(() => response.write("."), 50);
+      response.on("close", () => clearInterval(timer));
+    },
+  );
+  context.after(() => server.close());
+  const port = new URL(await listenOnFreePort(server)).port;
+  const cases = [
+    ["untrusted", { url: `https://127.0.0.1:${port}/` }, /certification path/],
+    ["misnamed", { url: `https://localhost:${port}/`, ca_certificate: certificatePath }, /localhost/],
+    [
+      "endless",
+      { url: `https://127.0.0.1:${port}/`, ca_certificate: certificatePath, timeout: "2s" },
+      /within 2000 ms/,
+    ],
+  ] as const;
+  for (const [name, options, expectedError] of cases) {
+    assert.equal(requestCount, 0);
+    const destination = await Destination.create(context, name, options);
+    const sender = await destination.startSender();
+    await destination.createCall();
+    assert.match((await waitUntil("a failure", async () => (await destination.listCalls())[0])).error, expectedError);
+    await sender.kill();
+  }
 });
 
 test("an instance with another database, or an unprotected URL, does not start", async (context) => {

@@ -154,7 +154,7 @@ public final class DestinationSender {
                         (subscription, failure) -> failure == null ? subscription.getAckedOffset() : null);
     }
 
-    private void handleEvent(Event event) throws InterruptedException {
+    private void handleEvent(Event event) {
         if (handledOffsets.wasHandled(event.getOffset())) {
             return;
         }
@@ -176,7 +176,7 @@ public final class DestinationSender {
     }
 
     /** Returns null after a success, and otherwise the entry with the time of its next attempt. */
-    private @Nullable Entry attemptDelivery(Entry entry, boolean isRetry) throws InterruptedException {
+    private @Nullable Entry attemptDelivery(Entry entry, boolean isRetry) {
         Event event = entry.event();
         List<String> types = destination.filter().types();
         if (!types.isEmpty() && !types.contains(event.getTypeName())) {

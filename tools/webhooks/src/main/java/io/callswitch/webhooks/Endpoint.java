@@ -4,31 +4,46 @@ import io.callswitch.client.model.Event;
 import io.callswitch.runtime.Release;
 import io.callswitch.server.config.ConfigException;
 import io.callswitch.transport.RootCauses;
-import io.netty.handler.codec.DateFormatter;
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
+import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
 import java.util.stream.Stream;
+import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLException;
+import org.apache.hc.client5.http.classic.methods.HttpPost;
+import org.apache.hc.client5.http.config.ConnectionConfig;
+import org.apache.hc.client5.http.impl.classic.CloseableHttpClient;
+import org.apache.hc.client5.http.impl.classic.HttpClients;
+import org.apache.hc.client5.http.impl.io.PoolingHttpClientConnectionManagerBuilder;
+import org.apache.hc.client5.http.ssl.DefaultClientTlsStrategy;
+import org.apache.hc.client5.http.utils.DateUtils;
+import org.apache.hc.core5.http.ContentType;
+import org.apache.hc.core5.http.Header;
+import org.apache.hc.core5.http.HttpResponse;
+import org.apache.hc.core5.http.io.entity.ByteArrayEntity;
+import org.apache.hc.core5.pool.PoolConcurrencyPolicy;
+import org.apache.hc.core5.util.TimeValue;
 import org.jspecify.annotations.Nullable;
 
 /** Posts events to the URL of one destination, and to no other. Thread-safe. */
 final class Endpoint {
     private static final long MAX_RETRY_AFTER_MILLIS = Duration.ofHours(1).toMillis();
+    private static final ContentType JSON = ContentType.create("application/json");
+    private static final TimeValue IDLE_TIMEOUT = TimeValue.ofSeconds(30);
+
+    /** A connection that was idle for this long is tested first, since the receiver may have closed it. */
+    private static final TimeValue IDLE_CHECK_DELAY = TimeValue.ofSeconds(1);
 
     private final WebhooksConfig.Destination destination;
     private final Signer signer;
-    private final HttpClient client;
+    private final CloseableHttpClient client;
 
     /**
      * A failed request.
@@ -45,68 +60,92 @@ final class Endpoint {
                 .filter(Objects::nonNull)
                 .map(Objects::requireNonNull)
                 .toList());
-        HttpClient.Builder builder = HttpClient.newBuilder()
-                // A server refuses HTTP/2 streams beyond its limit, and this client then fails their requests.
-                .version(HttpClient.Version.HTTP_1_1)
-                .followRedirects(HttpClient.Redirect.NEVER);
+        // The pool of the JDK's client takes linear time in its idle connections; see journal/decisions/webhooks.md.
+        var connections = PoolingHttpClientConnectionManagerBuilder.create()
+                .setPoolConcurrencyPolicy(PoolConcurrencyPolicy.LAX)
+                .setMaxConnPerRoute(2 * destination.concurrency())
+                .setDefaultConnectionConfig(ConnectionConfig.custom()
+                        .setValidateAfterInactivity(IDLE_CHECK_DELAY)
+                        .build());
         if (destination.caCertificate() != null) {
-            try {
-                var context = (JdkSslContext) SslContextBuilder.forClient()
-                        .sslProvider(SslProvider.JDK)
-                        .trustManager(destination.caCertificate().toFile())
-                        .build();
-                builder.sslContext(context.context());
-            } catch (SSLException | IllegalArgumentException exception) {
-                throw new ConfigException("ca_certificate: " + exception.getMessage(), exception);
-            }
+            connections.setTlsSocketStrategy(
+                    new DefaultClientTlsStrategy(createSslContext(destination.caCertificate())));
         }
-        client = builder.build();
+        client = HttpClients.custom()
+                .useSystemProperties()
+                .setConnectionManager(connections.build())
+                .setUserAgent("callswitch/" + Release.CURRENT_VERSION)
+                .evictIdleConnections(IDLE_TIMEOUT)
+                .disableRedirectHandling()
+                .disableAutomaticRetries()
+                .disableContentCompression()
+                .disableCookieManagement()
+                .disableAuthCaching()
+                .disableConnectionState()
+                .build();
     }
 
     /** Returns null if the receiver has answered 2xx. */
     @Nullable
-    Failure postEvent(Event event) throws InterruptedException {
+    Failure postEvent(Event event) {
         // A recovery can reuse the sequence of a lost event, but under another epoch.
         String id = event.getCallId() + "_" + event.getEpoch() + "_" + event.getSequence();
         long timestampSeconds = TimeUnit.MILLISECONDS.toSeconds(System.currentTimeMillis());
-        HttpRequest request = HttpRequest.newBuilder(destination.url())
-                .header("content-type", "application/json")
-                .header("user-agent", "callswitch/" + Release.CURRENT_VERSION)
-                .header("webhook-id", id)
-                .header("webhook-timestamp", Long.toString(timestampSeconds))
-                .header("webhook-signature", signer.signRequest(id, timestampSeconds, event.getBytes()))
-                .POST(HttpRequest.BodyPublishers.ofByteArray(event.getBytes()))
-                .build();
-        // The request's own timeout would not cover the response's body.
-        CompletableFuture<HttpResponse<Void>> pendingResponse =
-                client.sendAsync(request, HttpResponse.BodyHandlers.discarding());
+        var request = new HttpPost(destination.url());
+        request.setHeader("webhook-id", id);
+        request.setHeader("webhook-timestamp", timestampSeconds);
+        request.setHeader("webhook-signature", signer.signRequest(id, timestampSeconds, event.getBytes()));
+        request.setEntity(new ByteArrayEntity(event.getBytes(), JSON));
+        // A socket's timeout would not end a response that arrives slowly.
+        var finished =
+                new CompletableFuture<Boolean>().orTimeout(destination.timeout().toMillis(), TimeUnit.MILLISECONDS);
+        var _ = finished.exceptionally(_ -> request.cancel());
         try {
-            HttpResponse<Void> response =
-                    pendingResponse.get(destination.timeout().toMillis(), TimeUnit.MILLISECONDS);
-            int status = response.statusCode();
-            if (status / 100 == 2) {
-                return null;
-            }
-            long retryAfterMillis = response.headers()
-                    .firstValue("retry-after")
-                    .map(value -> parseRetryAfterMillis(value, System.currentTimeMillis()))
-                    .orElse(0L);
-            return new Failure("HTTP " + status, retryAfterMillis, status == 429 || status == 503);
-        } catch (TimeoutException _) {
-            pendingResponse.cancel(true);
-            return new Failure("no response within " + destination.timeout().toMillis() + " ms", 0, false);
-        } catch (ExecutionException exception) {
-            return new Failure(RootCauses.getRootCauseMessage(exception), 0, false);
+            return client.execute(request, Endpoint::findFailure);
+        } catch (IOException | IllegalStateException exception) {
+            // The client throws the unchecked one if the cancellation closes a connection that it is about to use.
+            return new Failure(
+                    request.isCancelled()
+                            ? "no response within " + destination.timeout().toMillis() + " ms"
+                            : RootCauses.getRootCauseMessage(exception),
+                    0,
+                    false);
+        } finally {
+            finished.complete(true);
         }
     }
 
+    private static @Nullable Failure findFailure(HttpResponse response) {
+        int status = response.getCode();
+        if (status / 100 == 2) {
+            return null;
+        }
+        Header retryAfter = response.getFirstHeader("retry-after");
+        return new Failure(
+                "HTTP " + status,
+                retryAfter == null ? 0 : parseRetryAfterMillis(retryAfter.getValue()),
+                status == 429 || status == 503);
+    }
+
     /** Takes a number of seconds or an HTTP date, and returns 0 for anything else. */
-    static long parseRetryAfterMillis(String value, long nowMillis) {
+    private static long parseRetryAfterMillis(String value) {
         long delayMillis = value.matches("\\d{1,15}")
                 ? TimeUnit.SECONDS.toMillis(Long.parseLong(value))
-                : Optional.ofNullable(DateFormatter.parseHttpDate(value))
-                        .map(date -> date.toInstant().toEpochMilli() - nowMillis)
+                : Optional.ofNullable(DateUtils.parseStandardDate(value))
+                        .map(time -> time.toEpochMilli() - System.currentTimeMillis())
                         .orElse(0L);
         return Math.clamp(delayMillis, 0, MAX_RETRY_AFTER_MILLIS);
+    }
+
+    private static SSLContext createSslContext(Path authorityFile) {
+        try {
+            return ((JdkSslContext) SslContextBuilder.forClient()
+                            .sslProvider(SslProvider.JDK)
+                            .trustManager(authorityFile.toFile())
+                            .build())
+                    .context();
+        } catch (SSLException | IllegalArgumentException exception) {
+            throw new ConfigException("ca_certificate: " + exception.getMessage(), exception);
+        }
     }
 }
