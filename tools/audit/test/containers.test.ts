@@ -74,11 +74,11 @@ test("bootstrap forms a cluster on empty disks, once all nodes run and only with
   writeFileSync(join(cluster.directory, "switch-2/secret"), `${secret}\n`);
   writeFileSync(getConfigPath("switch-2"), config.replace(secretLine, "  secret_file: secret"));
   nodeIds.slice(0, -1).forEach(startNode);
-  await Promise.all(nodeIds.slice(0, -1).map((nodeId) => waitForStatus(nodeId, "/v1/bootstrap", 200)));
+  await Promise.all(nodeIds.slice(0, -1).map((nodeId) => waitForStatus(nodeId, "/bootstrap", 200)));
 
   await assert.rejects(runOnCluster("bootstrap", "--timeout=1"), /Timed out waiting for .* of gateway-1/);
   const body = { plan: "AAAA", signature: "0".repeat(64) };
-  assert.equal((await sendRequest("POST", `${cluster.getNode("switch-1").url}/v1/bootstrap`, { body })).status, 403);
+  assert.equal((await sendRequest("POST", `${cluster.getNode("switch-1").url}/bootstrap`, { body })).status, 403);
 
   cpSync(join(cluster.directory, "genesis.plan"), join(cluster.directory, "copy.plan"));
   startNode("gateway-1");

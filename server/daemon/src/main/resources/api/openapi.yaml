@@ -482,33 +482,6 @@ paths:
           description: The nodes that have opened their copies. A copy that is known to be outdated is 409.
           content: {application/json: {schema: {$ref: '#/components/schemas/MovedNodes'}}}
         default: {$ref: '#/components/responses/Problem'}
-  /v1/bootstrap:
-    get:
-      operationId: getBootstrapChallenge
-      summary: Check that the node has an empty disk, for `callswitch bootstrap`
-      tags: [administration]
-      security: []
-      responses:
-        '200':
-          description: The text that the plan's signature must cover. A node that holds data answers 409.
-          content: {application/json: {schema: {$ref: '#/components/schemas/BootstrapChallenge'}}}
-        default: {$ref: '#/components/responses/Problem'}
-    post:
-      operationId: bootstrapNode
-      summary: Give a node with an empty disk its part of a new cluster
-      description: The cluster's secret signs the request. The plan's format is internal to a release.
-      tags: [administration]
-      security: []
-      requestBody:
-        required: true
-        content:
-          application/json:
-            schema: {type: object, required: [plan, signature], properties: {plan: {type: string}, signature: {type: string}}}
-      responses:
-        '202':
-          description: The node writes its first data, and then starts again.
-          content: {application/json: {schema: {$ref: '#/components/schemas/BootstrapChallenge'}}}
-        default: {$ref: '#/components/responses/Problem'}
   /v1/backup/events:
     get:
       operationId: readBackupEvents

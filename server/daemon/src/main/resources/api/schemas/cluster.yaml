@@ -202,11 +202,6 @@ RecoveryConfirmation:
   properties:
     plan_id: {type: string, pattern: '^[0-9a-f]{16}$'}
     force: {type: boolean, description: Whether the plan was read with `force`.}
-BootstrapChallenge:
-  type: object
-  required: [challenge]
-  properties:
-    challenge: {type: string}
 MovedNodes:
   type: object
   required: [node_ids]

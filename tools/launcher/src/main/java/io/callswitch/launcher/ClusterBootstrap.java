@@ -72,7 +72,7 @@ public final class ClusterBootstrap {
         Map<ClusterFile.Node, String> challenges = new LinkedHashMap<>();
         for (ClusterFile.Node node : nodes) {
             String body = sendUntilAvailable(
-                    node, createRequest(node, "/v1/bootstrap").build());
+                    node, createRequest(node, BootstrapRoutes.PATH).build());
             challenges.put(
                     node, JsonMapper.shared().readTree(body).path("challenge").asString());
         }
@@ -86,7 +86,7 @@ public final class ClusterBootstrap {
                         .toString();
                 sendUntilAvailable(
                         node,
-                        createRequest(node, "/v1/bootstrap")
+                        createRequest(node, BootstrapRoutes.PATH)
                                 .POST(HttpRequest.BodyPublishers.ofString(body))
                                 .build());
             });

@@ -29,6 +29,9 @@ import java.util.function.Supplier;
  * {@code challenge}, which ends with this object, and a repeated request is refused.
  */
 public final class BootstrapRoutes {
+    /** Only the CLI of the same release can use it, so it is no part of the API. */
+    public static final String PATH = "/bootstrap";
+
     private static final Problem NOT_EMPTY =
             new Problem(ErrorCode.INVALID_STATE, "This node belongs to a cluster that has formed.");
 
@@ -55,10 +58,8 @@ public final class BootstrapRoutes {
 
     public void register(Router router) {
         router.addPublicRoute(
-                HttpMethod.GET,
-                "/v1/bootstrap",
-                exchange -> runIfEmpty(exchange, () -> respondChallenge(exchange, 200)));
-        router.addPublicRoute(HttpMethod.POST, "/v1/bootstrap", this::acceptPlan);
+                HttpMethod.GET, PATH, exchange -> runIfEmpty(exchange, () -> respondChallenge(exchange, 200)));
+        router.addPublicRoute(HttpMethod.POST, PATH, this::acceptPlan);
     }
 
     /** Completes once the response to a valid request has been written. */
