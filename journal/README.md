@@ -23,6 +23,8 @@ the code of its time; [the manual](../README.md#documentation) describes today's
 [call-size](decisions/call-size.md),
 [encoded-calls](decisions/encoded-calls.md),
 [request-ids](decisions/request-ids.md),
+[conference-expired-ids](decisions/conference-expired-ids.md),
+[history-coverage-and-numbers](decisions/history-coverage-and-numbers.md),
 [bounded-inheritance](decisions/bounded-inheritance.md),
 [bills-under-faults](decisions/bills-under-faults.md),
 [delayed-digits-and-holds](decisions/delayed-digits-and-holds.md),

@@ -6,6 +6,10 @@ import { createClient, getGatewayUrls } from "../support/client.js";
 
 const [agentId, port = "7480"] = process.argv.slice(2);
 if (!agentId) throw new Error("Usage: main.ts AGENT_ID [PORT]");
+if (agentId.includes(",")) {
+  console.error("AGENT_ID has a comma, which the filter of a browser's ticket cannot match.");
+  process.exit(2);
+}
 
 // The page retries, and can report an outage only after a request has failed.
 const REQUEST_OPTIONS = { timeoutMs: 3000, attemptTimeoutMs: 1000 };
@@ -33,7 +37,7 @@ const server = createServer((request, response) => {
   const [contentType, getBody] = route;
   getBody().then(
     (body) => response.writeHead(200, { "content-type": contentType, "cache-control": "no-store" }).end(body),
-    (error) => response.writeHead(502, { "content-type": "text/plain" }).end(String(error)),
+    (error) => response.writeHead(502, { "content-type": "text/plain" }).end((error as Error).message),
   );
 });
 server.listen(Number(port), "127.0.0.1", () => console.log(`Open http://${getAddress()}/`));

@@ -46,7 +46,7 @@ async function fetchSession() {
     try {
       return await fetchText("GET", "/session");
     } catch (error) {
-      showStatus(`Reconnecting: ${error}`);
+      showStatus(`Reconnecting: ${/** @type {Error} */ (error).message}`);
       await waitForRetry();
     }
   }
@@ -105,7 +105,23 @@ function findCards(callId) {
 }
 
 function showCards() {
-  document.querySelector("main")?.replaceChildren(...[...cards.values()].map(renderCard));
+  const main = /** @type {HTMLElement} */ (document.querySelector("main"));
+  updateChildren(main, [...cards.values()].map(renderCard));
+}
+
+/**
+ * Keeps the nodes that are unchanged, and with them the text that the agent has selected.
+ * @param {Node} parent
+ * @param {Node[]} children
+ */
+function updateChildren(parent, children) {
+  children.forEach((child, index) => {
+    const current = parent.childNodes[index];
+    if (!current) parent.appendChild(child);
+    else if (current instanceof Element) updateChildren(current, [...child.childNodes]);
+    else if (!current.isEqualNode(child)) current.replaceWith(child);
+  });
+  while (parent.childNodes.length > children.length) parent.lastChild?.remove();
 }
 
 /** @param {Card} card */
@@ -146,7 +162,9 @@ function showStatus(text) {
  * @param {string} path
  */
 async function fetchText(method, path) {
-  const response = await fetch(path, { method });
+  const response = await fetch(path, { method }).catch(() => {
+    throw new Error("the screen-pop's server is unreachable");
+  });
   if (!response.ok) throw new Error(`${method} ${path} returned ${response.status}: ${await response.text()}`);
   return response.text();
 }

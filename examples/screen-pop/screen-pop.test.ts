@@ -50,6 +50,27 @@ test("shows only the agent's calls, from their arrival until they are transferre
   assert.ok(!requests.join().includes(cluster.token));
 });
 
+test("it keeps the selected text while the card changes", async (context) => {
+  const browser = await launchChromium();
+  context.after(() => browser.close());
+  const page = await browser.newPage();
+  const { call_id } = await client.createCall({
+    type: "originate",
+    to: "2041",
+    agent_id: "a30",
+    attributes: { account: "A-17" },
+  });
+  await page.goto(await startExample("screen-pop", ["a30", "0"]).waitForOutput(/http:\S+\d\//));
+  await page.getByText("Connected as a30").waitFor();
+  await page.getByText("account: A-17").selectText();
+
+  await client.sendCommand(call_id, { type: "play", text: "Hello" });
+  await client.sendCommand(call_id, { type: "enqueue", queue: "later" });
+  await page.getByText("later, answered").waitFor();
+
+  assert.equal(await page.evaluate("getSelection().toString()"), "account: A-17");
+});
+
 test("recovers when it is loaded during an outage", async (context) => {
   const browser = await launchChromium();
   context.after(() => browser.close());
@@ -150,4 +171,11 @@ test("replaces or removes the cards of a resynchronized call", async (context) =
   await page.getByText("Connected as a23").waitFor();
   await page.getByText("recovered: true").waitFor();
   assert.deepEqual((await page.locator("h2").allTextContents()).sort(), [calls[2]!.caller, calls[3]!.caller].sort());
+});
+
+test("it refuses an agent id with a comma at its start", async () => {
+  await assert.rejects(
+    startExample("screen-pop", ["Lovelace, Ada", "0"]).waitForOutput(/Open/),
+    /status 2:\nAGENT_ID has a comma/,
+  );
 });

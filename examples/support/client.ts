@@ -1,4 +1,4 @@
-import { CallswitchClient } from "@callswitch/sdk";
+import { CallswitchClient, CallswitchError } from "@callswitch/sdk";
 
 export function readEnvironmentVariable(name: string): string {
   const value = process.env[name];
@@ -16,5 +16,11 @@ export function getPartitionCount(): number {
 }
 
 export function createClient(): CallswitchClient {
+  // A refused token is a mistake in the set-up, for which a stack trace says nothing.
+  process.on("uncaughtExceptionMonitor", (error) => {
+    if (!(error instanceof CallswitchError && [401, 403].includes(error.status ?? 0))) return;
+    console.error(`The cluster refused CALLSWITCH_TOKEN: ${error.message}`);
+    process.exit(1);
+  });
   return new CallswitchClient({ urls: getGatewayUrls(), token: readEnvironmentVariable("CALLSWITCH_TOKEN") });
 }

@@ -71,3 +71,12 @@ test("says that it is out of date while its stream is connected but behind", asy
   isBehind = false;
   await wallboard.waitForOutput(/(\{"connected":true.*"delayed".*\n){8}/);
 });
+
+test("with a wrong token, it exits with a plain message", async () => {
+  const wallboard = startExample("wallboard", [], { CALLSWITCH_TOKEN: "wrong" });
+
+  await assert.rejects(
+    wallboard.waitForOutput(/"connected":true/),
+    /status 1:\nThe cluster refused CALLSWITCH_TOKEN: .*\n$/,
+  );
+});

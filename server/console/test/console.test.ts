@@ -2,7 +2,7 @@ import assert from "node:assert/strict";
 import { createServer, request as sendHttpRequest } from "node:http";
 import { join } from "node:path";
 import { after, afterEach, test } from "node:test";
-import { CallswitchClient, type NewToken } from "@callswitch/sdk";
+import { CallswitchClient, type NewToken, type Snapshot } from "@callswitch/sdk";
 import { launchChromium, listenOnFreePort, repeatUntilStopped, startCluster, waitUntil } from "@callswitch/testing";
 
 const MARKUP = '<img src="/x" onerror="document.title=1"><b>Ada</b>';
@@ -110,6 +110,8 @@ test("works behind a proxy's path prefix", async (context) => {
 });
 
 test("plots rates and latencies under traffic", async (context) => {
+  const consumer = client.consumeEvents(() => undefined);
+  context.after(() => consumer.stop());
   const { call_id } = await client.createCall({ type: "originate", to: "100" });
   context.after(
     repeatUntilStopped(() => client.sendCommand(call_id, { type: "set_attributes", attributes: { step: 1 } })),
@@ -118,6 +120,24 @@ test("plots rates and latencies under traffic", async (context) => {
     await getPanel(title).locator(".u-value").nth(1).filter({ hasText: /[1-9]/ }).waitFor();
   }
   await getPanel("Live calls").getByText("1", { exact: true }).waitFor();
+});
+
+test("plots through a load balancer that alternates gateways, and names a proxy's error", async (context) => {
+  let scrapeCount = 0;
+  await page.route("**/metrics", async (route) => {
+    const response = await route.fetch();
+    const text = (await response.text()).replace(/^(process_start_time_seconds) .*/m, `$1 ${scrapeCount++ % 2}`);
+    await route.fulfill({ response, body: text });
+  });
+  context.after(() => page.unrouteAll({ behavior: "ignoreErrors" }));
+  context.after(repeatUntilStopped(() => client.createCall({ type: "originate", to: "busy" }), 50));
+  await page.reload();
+  await getPanel("Rates per second").locator(".u-value").nth(1).filter({ hasText: /[1-9]/ }).waitFor();
+
+  await page.route("**/v1/cluster?", (route) =>
+    route.fulfill({ status: 502, contentType: "text/html", body: "<h1>Bad Gateway</h1>" }),
+  );
+  await page.getByRole("alert").getByText("The proxy in front of the gateway answered with status 502.").waitFor();
 });
 
 test("lists subscriptions by lag", async () => {
@@ -277,6 +297,52 @@ test("lists the customer's call before the remainder of its transfer", async () 
   assert.deepEqual(await getPanel("Call history").getByRole("link").allTextContents(), [...successors!, call_id]);
 });
 
+test("says in the history why the customer left before an agent who stayed", async () => {
+  const { call_id, leg_id } = await client.createCall({
+    type: "incoming",
+    trunk: "manual",
+    from: "+16175550123",
+    to: "100",
+  });
+  await client.sendCommand(call_id, { type: "dial", trunk: "manual", to: "2031", agent_id: "a31", keep_alone: true });
+  await client.sendCommand(call_id, { type: "hangup", leg_id, cause: 38 });
+  await client.sendCommand(call_id, { type: "hangup" });
+
+  await page.goto(`${consoleUrl}/#/history?number=617-555-0123`);
+
+  await getRow("a31").getByText("customer: network out of order, by application; then normal clearing").waitFor();
+});
+
+test("says that a search of the history includes expired calls", async (context) => {
+  const json = { calls: [], has_more: false, range_covered: false, retained_from: "2027-01-07T08:12:40.310201Z" };
+  await page.route("**/v1/calls?*", (route) => route.fulfill({ json }));
+  context.after(() => page.unrouteAll());
+
+  await page.goto(`${consoleUrl}/#/history?number=100`);
+
+  await page.getByText("Calls that started before 2027-01-07 08:12:40 UTC may have expired.").waitFor();
+});
+
+test("shows the selected call of a long lineage", async () => {
+  const { call_id, leg_id } = await client.createCall({
+    type: "incoming",
+    trunk: "manual",
+    from: "+15550131",
+    to: "100",
+  });
+  let callId = call_id;
+  for (let count = 0; count < 8; count++)
+    callId = (await client.sendCommand(callId, { type: "blind_transfer", leg_id, trunk: "manual", to: "200" }))
+      .successors![0]!;
+
+  await page.goto(`${consoleUrl}/#/calls?id=${callId}`);
+
+  await page.locator(`.lineage a[aria-label="${call_id}"]`).waitFor();
+  const box = (await page.locator(".lineage [aria-current=true]").boundingBox())!;
+  assert.ok(box.x >= 0 && box.x + box.width <= page.viewportSize()!.width, `x is ${box.x}`);
+  await client.sendCommand(callId, { type: "hangup" });
+});
+
 test("repeats a search of the history at once", async () => {
   await page.goto(`${consoleUrl}/#/history?agent_id=a20`);
   await getRow("a20").first().waitFor();
@@ -362,6 +428,20 @@ test("undrains a node", async () => {
   await waitUntil("switch-1 owns calls again", getCallCount);
 });
 
+test("removes the error of a drain once its node is drained", async (context) => {
+  await page.route("**/drain?", (route) => route.fulfill({ status: 504, contentType: "text/plain" }));
+  context.after(() => page.unrouteAll());
+  await getButton("Drain switch-1").click();
+  await page.getByText("The drain of switch-1 did not finish").waitFor();
+
+  await client.sendRequest("POST", "/v1/nodes/switch-1/drain");
+
+  await page.getByText("switch-1 is drained and safe to stop.").waitFor();
+  assert.equal(await page.getByText("did not finish").count(), 0);
+  await getButton("Undrain switch-1").click();
+  await waitUntil("switch-1 owns calls again", getCallCount);
+});
+
 test("shows a failed node, and the progress of a drain that it blocks", async () => {
   await cluster.killNode("switch-3");
   await getRow("switch-3").getByText("unreachable").waitFor();
@@ -377,6 +457,8 @@ test("reports an unreachable gateway, and recovers with it", async () => {
   assert.ok(await page.getByText("Out of date").isVisible());
   await cluster.restartNode(consoleUrl);
   await page.getByRole("alert").waitFor({ state: "hidden" });
+  const metrics = await (await fetch(`${consoleUrl}/metrics`)).text();
+  assert.match(metrics, /^callswitch_delivery_latency_seconds_count 0/m, "the replayed events count as no deliveries");
 });
 
 test("counts the offline calls while no majority is up", async () => {
@@ -385,6 +467,14 @@ test("counts the offline calls while no majority is up", async () => {
     .getByText(/^40,00\d$/)
     .waitFor();
   await getPanel("Live calls").waitFor({ state: "detached" });
+  await page.getByText("If disks are lost, run 'callswitch recover'.").waitFor();
+});
+
+test("shows the last known legs of an offline call", async () => {
+  const { calls } = await client.sendRequest<Snapshot>("GET", "/v1/snapshot?limit=1");
+  await page.goto(`${consoleUrl}/#/calls?id=${calls[0]!.call_id}`);
+  await getPanel("Last known legs").getByText(calls[0]!.legs[0]!.leg_id, { exact: true }).waitFor();
+  await getPanel("State").getByText("offline").waitFor();
 });
 
 test("shows an ended call as ended while no majority is up", async () => {

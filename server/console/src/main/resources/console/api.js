@@ -1,9 +1,9 @@
 const TOKEN_KEY = "callswitch-token";
 const READ_TIMEOUT_MS = 10_000;
 
-/** A problem document that the gateway returned. */
+/** A problem document of the gateway, or the status of a proxy's error page. */
 export class ApiError extends Error {
-  /** @param {import("@callswitch/sdk").Problem} problem */
+  /** @param {Pick<import("@callswitch/sdk").Problem, "detail" | "status">} problem */
   constructor(problem) {
     super(problem.detail);
     this.status = problem.status;
@@ -47,7 +47,7 @@ export async function sendRequest(method, path, query = {}) {
     headers: { authorization: `Bearer ${sessionStorage.getItem(TOKEN_KEY)}` },
     signal: method === "GET" ? AbortSignal.timeout(READ_TIMEOUT_MS) : null,
   });
-  if (!response.ok) throw new ApiError(await response.json());
+  if (!response.ok) throw await readError(response);
   return JSON.parse(await response.text(), keepExactNumber);
 }
 
@@ -65,8 +65,19 @@ function keepExactNumber(_key, value, { source } = {}) {
 
 export async function fetchMetricsText() {
   const response = await fetch(resolvePath("/metrics"), { signal: AbortSignal.timeout(READ_TIMEOUT_MS) });
-  if (!response.ok) throw new ApiError(await response.json());
+  if (!response.ok) throw await readError(response);
   return response.text();
+}
+
+/** @param {Response} response */
+async function readError(response) {
+  const { status } = response;
+  const isProblem = response.headers.get("content-type")?.includes("problem+json");
+  return new ApiError(
+    isProblem
+      ? await response.json()
+      : { status, detail: `The proxy in front of the gateway answered with status ${status}.` },
+  );
 }
 
 /**
@@ -80,5 +91,8 @@ export function ignoreNotFound(error) {
 
 /** @param {unknown} error */
 export function describeError(error) {
-  return error instanceof ApiError ? error.message : `The request to this gateway failed (${error}).`;
+  if (error instanceof ApiError) return error.message;
+  if (error instanceof DOMException && error.name === "TimeoutError") return "This gateway does not answer.";
+  console.warn(error);
+  return "The request to this gateway failed. It may be stopped, or unreachable from here.";
 }

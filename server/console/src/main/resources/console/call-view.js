@@ -1,4 +1,4 @@
-/** @import { Call, CallEvent, Leg } from "@callswitch/sdk" */
+/** @import { Call, CallEvent, Leg, Snapshot } from "@callswitch/sdk" */
 import { ignoreNotFound, sendRequest } from "./api.js";
 import { getCallStatus, listParties } from "./call-summary.js";
 import { renderCallLink, renderPanel, renderRow, renderStatus, renderTable, renderTruncated } from "./components.js";
@@ -46,6 +46,7 @@ export function createCallView(callId) {
   moreButton.addEventListener("click", () => lineage.raiseEventLimit());
   /** @type {Set<number>} */
   const shownOffsets = new Set();
+  let graphWidth = 0;
 
   /**
    * Inserts only the new rows, so that expanded ones stay expanded.
@@ -79,6 +80,9 @@ export function createCallView(callId) {
         renderLineageGraph(journals, callId),
         createElement("p", { class: "notice muted" }, notice),
       );
+      // The panel scrolls only when the graph has grown, so that it stays where the operator has put it.
+      if (graph.scrollWidth !== graphWidth) centerSelectedCall(graph);
+      graphWidth = graph.scrollWidth;
       showTimeline(journals.flatMap(({ events }) => events).sort((first, second) => first.offset - second.offset));
       const truncatedIds = journals.filter(({ truncated }) => truncated).map((journal) => journal.callId);
       truncationNotice.textContent =
@@ -97,11 +101,30 @@ export function createCallView(callId) {
       const usesOwnerState = call && !(call.status === "offline" && journal?.closed);
       updateChildren(
         state,
-        ...(usesOwnerState ? renderCall(call) : [renderPanel("State", journalState)]),
+        ...(usesOwnerState ? renderCall(await addLastKnownState(call)) : [renderPanel("State", journalState)]),
         ...closedPanels,
       );
     },
   };
+}
+
+/** @param {HTMLElement} graph */
+function centerSelectedCall(graph) {
+  const box = graph.querySelector("[aria-current=true]")?.getBoundingClientRect();
+  const panel = graph.parentElement;
+  if (box && panel) panel.scrollLeft += box.x + box.width / 2 - panel.getBoundingClientRect().x - panel.clientWidth / 2;
+}
+
+/**
+ * No owner answers for an offline call, but the gateway's copy of the feed has its last published state.
+ * @param {Call} call
+ * @returns {Promise<Call>}
+ */
+async function addLastKnownState(call) {
+  if (call.status !== "offline") return call;
+  /** @type {Snapshot} */
+  const { calls } = await sendRequest("GET", "/v1/snapshot", { call_ids: call.call_id });
+  return { ...call, ...calls.find(({ call_id }) => call_id === call.call_id), status: "offline" };
 }
 
 /** @param {Call} call */
@@ -118,7 +141,7 @@ function renderCall(call) {
   if (call.closed_at) return [statePanel];
   return [
     statePanel,
-    renderPanel("Live legs", renderTable(LEG_COLUMNS, call.legs)),
+    renderPanel(call.status === "offline" ? "Last known legs" : "Live legs", renderTable(LEG_COLUMNS, call.legs)),
     renderPanel("Attributes", renderFields(call.attributes)),
   ];
 }

@@ -26,8 +26,8 @@ export function createClusterView() {
   const commandChart = new TimeChart("Command latency (ms)", "Commands that entered at this gateway", ["p50", "p99"]);
   const charts = [rateChart, deliveryChart, commandChart];
   const nodeTable = new NodeTable();
-  /** @type {Scrape | undefined} */
-  let lastScrape;
+  /** @type {Map<number | undefined, Scrape>} By the start time of the process, because a load balancer alternates gateways. */
+  const lastScrapes = new Map();
 
   async function refreshStatus() {
     /** @type {ClusterStatus} */
@@ -44,9 +44,13 @@ export function createClusterView() {
 
   async function refreshCharts() {
     const current = { metrics: parseMetrics(await fetchMetricsText()), timeMs: performance.now() };
-    const previous = lastScrape;
-    lastScrape = current;
-    if (!previous || !areConsecutive(previous, current)) {
+    for (const [key, { timeMs }] of lastScrapes)
+      if (current.timeMs - timeMs > MAX_SCRAPE_INTERVAL_MS) lastScrapes.delete(key);
+    const startSeconds = current.metrics.get("process_start_time_seconds");
+    const previous = lastScrapes.get(startSeconds);
+    lastScrapes.set(startSeconds, current);
+    // A gateway that catches up with the feed counts old events.
+    if (!previous || [previous, current].some(({ metrics }) => metrics.get("callswitch_feed_available") === 0)) {
       charts.forEach((chart) => chart.addPoint([]));
       return;
     }
@@ -66,15 +70,6 @@ export function createClusterView() {
       await refreshCharts();
     },
   };
-}
-
-/**
- * @param {Scrape} previous
- * @param {Scrape} current
- */
-function areConsecutive(previous, current) {
-  const restarted = computeRate(previous, current, "process_start_time_seconds") !== 0;
-  return !restarted && current.timeMs - previous.timeMs <= MAX_SCRAPE_INTERVAL_MS;
 }
 
 /**

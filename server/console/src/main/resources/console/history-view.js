@@ -22,7 +22,7 @@ const COLUMNS = [
   { title: "Started (UTC)", render: (call) => (call.started_at ? formatStartTime(call.started_at) : "Expired") },
   { title: "Duration", render: formatCallDuration, alignRight: true },
   { title: "Status", render: (call) => renderStatus(call.status) },
-  { title: "End", render: formatEnd },
+  { title: "End", render: formatCallEnd },
   {
     title: "Numbers",
     render: (call) => renderList(call.legs.map((leg) => (leg.direction === "inbound" ? leg.from : leg.to))),
@@ -124,7 +124,21 @@ function formatCallDuration({ started_at, ended_at }) {
     : "";
 }
 
-/** @param {CallSummary} call */
+/**
+ * Also says why the customer left, if an agent stayed until a later hangup.
+ * @param {CallSummary} call
+ */
+function formatCallEnd(call) {
+  const customerLegs = call.legs.filter((leg) => !leg.agent_id);
+  const { ended_at: leftAt, ...customer } =
+    customerLegs.find((leg) => leg.direction === "inbound") ?? customerLegs[0] ?? {};
+  const leftEarlier = leftAt !== undefined && (!call.ended_at || leftAt < call.ended_at);
+  return leftEarlier
+    ? [`customer: ${formatEnd(customer)}`, formatEnd(call)].filter(Boolean).join("; then ")
+    : formatEnd(call);
+}
+
+/** @param {Pick<CallSummary, "end_reason" | "cause" | "cause_name" | "hung_up_by">} ending */
 function formatEnd({ end_reason, cause, cause_name, hung_up_by }) {
   const isHangup = end_reason === "hangup" || end_reason === "peer_hangup";
   return (

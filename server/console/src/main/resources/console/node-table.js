@@ -8,7 +8,8 @@ import { formatCount } from "./format.js";
 export class NodeTable {
   #table = createElement("div");
   #notices = createElement("div", { role: "status" });
-  #failureText = "";
+  /** @type {{nodeId: string, goal: string, text: string} | undefined} The last failed request, until its node has the status `goal`. */
+  #failure;
   /** @type {Map<string, ClusterNode>} Each node with an unanswered drain request, as it was before that request. */
   #pendingDrains = new Map();
   /** @type {ClusterStatus | undefined} */
@@ -25,10 +26,12 @@ export class NodeTable {
   showStatus(status = this.#status) {
     this.#status = status;
     if (!status) return;
+    if (status.nodes.some((node) => node.id === this.#failure?.nodeId && node.status === this.#failure.goal))
+      this.#failure = undefined;
     updateChildren(this.#table, renderTable(this.#createColumns(status), status.nodes));
     updateChildren(
       this.#notices,
-      createElement("p", { class: "notice critical" }, this.#failureText),
+      createElement("p", { class: "notice critical" }, this.#failure?.text ?? ""),
       ...status.nodes.filter((node) => this.#getNodeStatus(node) === "drained").map(renderSafeToStop),
     );
   }
@@ -98,9 +101,10 @@ export class NodeTable {
    * @param {"drain" | "undrain"} operation
    */
   async #changeNode(node, operation) {
-    this.#failureText = "";
+    this.#failure = undefined;
     await sendRequest("POST", `/v1/nodes/${encodeURIComponent(node.id)}/${operation}`).catch((error) => {
-      this.#failureText = `The ${operation} of ${node.id} did not finish: ${describeError(error)}`;
+      const text = `The ${operation} of ${node.id} did not finish: ${describeError(error)}`;
+      this.#failure = { nodeId: node.id, goal: operation === "drain" ? "drained" : "online", text };
       this.showStatus();
     });
   }

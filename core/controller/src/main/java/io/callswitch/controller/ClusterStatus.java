@@ -1,6 +1,7 @@
 package io.callswitch.controller;
 
 import io.callswitch.controller.proto.ControllerState;
+import io.callswitch.controller.proto.GroupPlacement;
 import io.callswitch.controller.proto.Member;
 import io.callswitch.controller.proto.NodeReport;
 import io.callswitch.controller.proto.Topology;
@@ -11,6 +12,7 @@ import io.callswitch.runtime.Release;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -57,7 +59,7 @@ public record ClusterStatus(
                         sites.stream().flatMap(SiteStatus::listWarnings),
                         releases.listWarnings(activeFormat, topology).stream(),
                         describeUnfinishedDrains(topology, reports),
-                        describeLeaderlessGroups(topology.getPlacementsCount() - leaders.size()))
+                        describeLeaderlessGroups(topology, leaders.keySet(), reports.keySet()))
                 .flatMap(warnings -> warnings)
                 .toList();
         return new ClusterStatus(
@@ -94,11 +96,22 @@ public record ClusterStatus(
                         .map(blocker -> nodeId + " is not safe to stop: " + blocker + "."));
     }
 
-    private static Stream<String> describeLeaderlessGroups(int groupCount) {
-        return groupCount <= 0
+    /** A group whose majority is up elects a leader by itself, so it gets no advice. */
+    private static Stream<String> describeLeaderlessGroups(
+            Topology topology, Set<Integer> ledGroupIds, Set<String> reportingNodeIds) {
+        List<List<String>> voterLists = topology.getPlacementsList().stream()
+                .filter(placement -> !ledGroupIds.contains(placement.getGroupId()))
+                .<List<String>>map(GroupPlacement::getVoterIdsList)
+                .toList();
+        boolean lacksMajority = voterLists.stream()
+                .anyMatch(voterIds ->
+                        2 * voterIds.stream().filter(reportingNodeIds::contains).count() <= voterIds.size());
+        return voterLists.isEmpty()
                 ? Stream.empty()
-                : Stream.of("Groups without a leader: " + groupCount
-                        + ". Start the nodes that are down. If disks are lost, run 'callswitch recover'.");
+                : Stream.of("Groups without a leader: " + voterLists.size()
+                        + (lacksMajority
+                                ? ". Start the nodes that are down. If disks are lost, run 'callswitch recover'."
+                                : ". Most of their voters are up, so an election should follow."));
     }
 
     private static NodeStatus createNodeStatus(
