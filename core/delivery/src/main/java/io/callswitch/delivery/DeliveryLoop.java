@@ -26,6 +26,9 @@ public final class DeliveryLoop {
     private static final int DRAIN_STEP_COUNT = 40;
     private static final long DRAIN_STEP_MICROS = 20_000;
 
+    /** A further stream would delay the live ones, which are already late, and another gateway may have room for it. */
+    private static final long MAX_ADMISSION_DELAY_MICROS = 200_000;
+
     private final LoopContext context;
     private final StreamRegistry registry;
     private final FanOut fanOut;
@@ -63,6 +66,8 @@ public final class DeliveryLoop {
                     stream,
                     "Application \"%s\" is at this gateway's limit of %d streams that are connecting or catching up."
                             .formatted(application, settings.maxStartingStreams()));
+        } else if (fanOut.getDelayMicros() > MAX_ADMISSION_DELAY_MICROS) {
+            refuseAdmission(stream, "This gateway is %d ms behind the feed.".formatted(fanOut.getDelayMicros() / 1000));
         } else {
             new StreamOpener(this, registry, stream, request, sink).start();
         }
@@ -79,7 +84,7 @@ public final class DeliveryLoop {
         return readThrottle;
     }
 
-    /** Returns whether so many streams are catching up that new ones should use another loop. Thread-safe. */
+    /** Returns whether the loop has so much to send that new connections should use another loop. Thread-safe. */
     public boolean isBusy() {
         return fanOut.isBusy();
     }

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.callswitch.delivery.stream.StreamRequest;
 import io.callswitch.feed.proto.Filter;
+import io.callswitch.protocol.ErrorCode;
 import io.callswitch.protocol.proto.Event;
 import io.callswitch.protocol.proto.EventType;
 import java.util.List;
@@ -155,6 +156,23 @@ class BacklogTest {
 
         assertThat(sink.position).isEqualTo(5100);
         assertThat(node.getMetric("latency_seconds_count")).isEqualTo(100);
+    }
+
+    @Test
+    void refusesNewStreamsWhileItsLiveOnesAreLate() {
+        node = new TestGateway(1, DeliverySettings.createSmall());
+        RecordingSink live = startStream(SALES, 0);
+        node.runBriefly();
+        node.feed.readsStalled = true;
+        node.publishEvents("sales", 2000);
+        node.runBriefly();
+
+        RecordingSink refused = startStream(SALES, 2000);
+        node.runBriefly();
+
+        assertThat(refused.refusal.code()).isEqualTo(ErrorCode.OVERLOADED);
+        assertThat(live.hasEnded()).isFalse();
+        assertThat(node.gateway.getDeliveredOffset()).isZero();
     }
 
     private static void assertEachHasItsEvents(List<RecordingSink> sinks, int eventsPerAgent) {

@@ -31,6 +31,7 @@ public final class FanOut {
     private static final int LIVE_PRIORITY_RATIO = 4;
 
     private static final int BUSY_STREAM_COUNT = 24;
+    private static final long BUSY_DELAY_MICROS = 20_000;
     private static final long BUSY_DURATION_MICROS = 100_000;
 
     private final LoopContext context;
@@ -52,6 +53,7 @@ public final class FanOut {
     /** The offset at which the running fan-out ends. */
     private long fanOutEndOffset;
 
+    private long fanOutStartMicros;
     private long previousTotalBytes;
     private long previousLiveOffset;
 
@@ -97,6 +99,13 @@ public final class FanOut {
         return active ? sentOffset : recentPages.getEndOffset();
     }
 
+    /** Returns for how long the running fan-out has lasted. The live streams are at least that far behind. */
+    public long getDelayMicros() {
+        return liveGroup.getOffset() < fanOutEndOffset && !liveGroup.isEmpty()
+                ? context.scheduler().getMonotonicMicros() - fanOutStartMicros
+                : 0;
+    }
+
     /** Returns the number of streams that are behind, and wait only for this loop. Thread-safe. */
     public int getLaggingStreamCount() {
         return laggingStreamCount;
@@ -107,7 +116,7 @@ public final class FanOut {
         return lagGrowth;
     }
 
-    /** Returns whether a recent cycle ended with many lagging streams. Thread-safe. */
+    /** Returns whether a recent cycle ended with many lagging streams, or in a long fan-out. Thread-safe. */
     public boolean isBusy() {
         return context.scheduler().getMonotonicMicros() < busyUntilMicros;
     }
@@ -208,7 +217,7 @@ public final class FanOut {
         long growth = lagGrowth + newEventCount - laggingGroups.takeProgress();
         laggingStreamCount = laggingGroups.countStreams();
         lagGrowth = laggingStreamCount == 0 ? 0 : Math.max(0, growth);
-        if (laggingStreamCount >= BUSY_STREAM_COUNT) {
+        if (laggingStreamCount >= BUSY_STREAM_COUNT || getDelayMicros() >= BUSY_DELAY_MICROS) {
             busyUntilMicros = context.scheduler().getMonotonicMicros() + BUSY_DURATION_MICROS;
         }
     }
@@ -228,6 +237,7 @@ public final class FanOut {
         long endOffset = recentPages.getEndOffset();
         if (fanOutEndOffset <= liveGroup.getOffset()) {
             fanOutEndOffset = endOffset;
+            fanOutStartMicros = context.scheduler().getMonotonicMicros();
         }
         List<EventPage> pages = loader.takePages(liveGroup, endOffset, liveLane);
         if (!pages.isEmpty()) {
