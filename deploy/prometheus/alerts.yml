@@ -84,7 +84,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The delivery p99 of {{ $labels.instance }} is above 200 ms."
-          description: Check CPU, sync times and clock skew.
+          description: Check CPU and sync times, and whether streams are catching up.
       - alert: CallswitchSubscriptionLagging
         expr: min by (application, subscription) (callswitch_subscription_lag_seconds) > 60
         for: 5m
