@@ -2,6 +2,7 @@
 live_calls: 1000
 agents: 100
 queues: 10
+companies: 0
 fill_seconds: 15
 warm_up_seconds: 20
 command_transport: websocket

@@ -118,7 +118,7 @@ public final class Bench {
                                 CheckerSettings.createDefault(),
                                 history,
                                 checkerPool,
-                                options.partition().createForeignInteractionTest()),
+                                options.partition().createDivisions()),
                         listener)) {
             return run.runStages(faults);
         } catch (IOException exception) {

@@ -10,6 +10,7 @@ import io.callswitch.bench.measurement.CpuTimes;
 import io.callswitch.bench.measurement.LatencyTimeline;
 import io.callswitch.bench.measurement.RunClock;
 import io.callswitch.bench.report.BenchResult;
+import io.callswitch.bench.report.FeedCoverage;
 import io.callswitch.bench.report.Measurements;
 import io.callswitch.bench.traffic.ActionStatistics;
 import io.callswitch.bench.traffic.Traffic;
@@ -40,6 +41,7 @@ final class BenchRun implements AutoCloseable {
     private static final int SCRAPE_INTERVAL_SECONDS = 5;
     private static final int SECONDS_AFTER_LAST_FAULT = 3;
     private static final int MAX_PARTITION_SKEW_SECONDS = 2;
+    private static final int MAX_OTHER_CALLS_WAIT_SECONDS = 120;
     private static final int COLD_START_SECONDS = 60;
 
     private final BenchOptions options;
@@ -77,8 +79,12 @@ final class BenchRun implements AutoCloseable {
     }
 
     BenchResult runStages(List<Fault> faults) {
+        if (plan.dividesQueues() && (options.startTime() == null || plan.hasSurge())) {
+            throw new LaunchException(
+                    "The partitions of a workload with companies need --start-at, and cannot have a surge.");
+        }
         listener.onStatus("Connecting the consumers");
-        FileDescriptors.checkCapacity(consumers.countPeakStreams(faults), cluster);
+        FileDescriptors.checkCapacity(consumers.countPeakStreams(faults), consumers.countApplications(), cluster);
         consumers.connectConsumers();
         clock.sleepUntil(0);
         int firstSecond = RunClock.toSecondIndex(clock.getMicros());
@@ -103,7 +109,17 @@ final class BenchRun implements AutoCloseable {
                 latencies.collectLatencies(firstSecond, firstSecond + COLD_START_SECONDS - 1),
                 injector.collectResults(endMicros, deliveries, actions.getCommandTimeline()),
                 timeline.collectSeconds(latencies));
-        return measurements.createResult(options.workload(), plan, options.seed(), verdict, errors);
+        return measurements.createResult(options.workload(), plan, options.seed(), verdict, collectCoverage(), errors);
+    }
+
+    private @Nullable FeedCoverage collectCoverage() {
+        return plan.dividesQueues()
+                ? new FeedCoverage(
+                        consumers.readsWholeFeed(),
+                        checker.getStartOffset(),
+                        checker.getHeadOffset(),
+                        checker.getDigests())
+                : null;
     }
 
     @Override
@@ -189,6 +205,9 @@ final class BenchRun implements AutoCloseable {
         waitUntil("every consumer to reach offset " + headOffset, () -> checker.hasDeliveredThrough(headOffset));
         try {
             // Other clients may still cause events, and the checker needs each one that a filtered consumer got.
+            if (plan.dividesQueues() && consumers.readsWholeFeed()) {
+                waitForOtherCalls();
+            }
             if (consumers.sharesSubscriptions()) {
                 waitForOtherProcesses();
             }
@@ -201,6 +220,15 @@ final class BenchRun implements AutoCloseable {
             errors.add("Cannot read the subscriptions' cursors: " + failure.getMessage());
         }
         return checker.finish(headOffset);
+    }
+
+    /** The other processes' digests are compared with this one's. Other clients' calls may never end, so a timeout is no error. */
+    private void waitForOtherCalls() {
+        long deadlineMicros = clock.getMicros() + RunClock.toMicros(MAX_OTHER_CALLS_WAIT_SECONDS);
+        while (consumers.getFeedCounts().liveCallCount() > 0 && clock.getMicros() < deadlineMicros) {
+            clock.sleepFor(POLL_SECONDS);
+        }
+        waitForOtherProcesses();
     }
 
     /** Their partitions may wait for this process's acknowledgments for as long as their traffic runs. */

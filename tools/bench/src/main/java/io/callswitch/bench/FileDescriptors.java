@@ -11,6 +11,8 @@ final class FileDescriptors {
     private static final String ADVICE = "Raise it with ulimit -n, lower --scale, or divide the run with --partitions.";
     /** The consumer's socket, and both sockets of the relay. */
     private static final int DESCRIPTORS_PER_RELAYED_STREAM = 3;
+    /** Besides its stream, a client has connections for requests, acknowledgments and health checks. */
+    private static final int DESCRIPTORS_PER_APPLICATION = 3;
     /** For the HTTP connections of subscription requests and acknowledgments. */
     private static final int RESERVED_COUNT = 256;
 
@@ -18,10 +20,11 @@ final class FileDescriptors {
 
     private volatile boolean exhausted;
 
-    static void checkCapacity(int streamCount, TargetCluster cluster) {
+    static void checkCapacity(int streamCount, int applicationCount, TargetCluster cluster) {
         checkCapacity(
                 Math.round(streamCount
                                 * (1 + (DESCRIPTORS_PER_RELAYED_STREAM - 1) * cluster.getRelayedGatewayFraction()))
+                        + (long) applicationCount * DESCRIPTORS_PER_APPLICATION
                         + getOpenCount(),
                 streamCount,
                 getLimit());

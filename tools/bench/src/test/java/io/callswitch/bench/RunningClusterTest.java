@@ -201,6 +201,44 @@ class RunningClusterTest {
     }
 
     @Test
+    void dividesTheCheckingOfCompaniesAmongPartitions() throws IOException {
+        String file = writeWorkload("""
+                extends: outsourcer
+                queues: 8
+                companies: 2
+                fill_seconds: 1
+                warm_up_seconds: 0
+                consumers: {unfiltered: {count: 1}, applications: {count: 6000}}
+                """);
+        Instant startTime = Instant.now().plusSeconds(10);
+        List<BenchResult> results = Stream.of(new Partition(1, 2), new Partition(2, 2))
+                .map(partition ->
+                        new BenchOptions(file, getTarget(), 0.001, 3.0, 1, 1, true, null, partition, startTime, 1))
+                .gather(Gatherers.mapConcurrent(2, options -> Bench.runWorkload(options, new BenchListener() {})))
+                .toList();
+        BenchResult merged = ResultMerger.mergeResults(results);
+
+        assertThat(merged.passed()).as(TextReport.formatResult(merged)).isTrue();
+        assertThat(merged.checked().unverified()).isZero();
+        assertThat(merged.consumerCount()).isEqualTo(1 + 6 + 70);
+        assertThat(results.getLast().checked().events())
+                .isBetween(1L, merged.checked().events() - 1);
+
+        try (var client = configureTrustingClient().build()) {
+            assertThat(client.getSubscriptions().listSubscriptions("*").join()).isEmpty();
+            assertThat(client.getAdministration().listTokens().join().toString())
+                    .doesNotContain("bench-");
+        }
+
+        ObjectNode altered = Json.MAPPER.valueToTree(results.getLast());
+        altered.withObject("/partition/coverage/digests/2").put("hash", 1);
+        assertThat(ResultMerger.mergeResults(
+                        List.of(results.getFirst(), Json.MAPPER.treeToValue(altered, BenchResult.class))))
+                .extracting(BenchResult::passed, BenchResult::violations)
+                .containsExactly(false, 1L);
+    }
+
+    @Test
     void repeatsFaultsUntilThePhasesEnd() throws IOException {
         BenchResult result = runWorkload("""
                 extends: demo

@@ -7,7 +7,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executor;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
@@ -15,7 +14,8 @@ import tools.jackson.databind.JsonNode;
  * Judges what clients send and receive, while it happens. Thread-safe, with no thread of its own.
  *
  * <p>The rules about calls read each event once, from the unfiltered consumer that reaches its offset first. So a history
- * needs an unfiltered consumer, and starts where the first one does.
+ * needs an unfiltered consumer, and starts where the first one does. One of several checkers may have a {@link #addReference
+ * reference} instead.
  */
 public final class Checker {
     private static final long NOT_STARTED = Long.MIN_VALUE;
@@ -35,6 +35,7 @@ public final class Checker {
     private final List<StreamVerifier> streams = new ArrayList<>();
     private final Map<String, PartitionOrder> ordersBySubscription = new LinkedHashMap<>();
     private volatile long submittedOffset = NOT_STARTED;
+    private volatile boolean hasReference;
     private boolean finished;
 
     /** Creates a checker that does all its work on the calling threads. */
@@ -50,28 +51,28 @@ public final class Checker {
     /**
      * Creates a checker that parses and applies the rules on {@code executor}, so that recording is cheap.
      *
-     * @param isDelegated selects the interaction ids whose calls another checker judges, or is null if there is no other.
-     *     Calls that are joined must have one checker. The rules about streams and commands still read every event.
+     * @param divisions selects the calls that other checkers judge, or is null if there is no other. The rules about streams and
+     *     commands still read every recorded event.
      */
     public Checker(
             CheckerSettings settings,
             @Nullable OutputStream historyOutput,
             Executor executor,
-            @Nullable Predicate<String> isDelegated) {
-        this(settings, historyOutput, executor, isDelegated, PARALLEL_BATCH_SIZE);
+            @Nullable Divisions divisions) {
+        this(settings, historyOutput, executor, divisions, PARALLEL_BATCH_SIZE);
     }
 
     private Checker(
             CheckerSettings settings,
             @Nullable OutputStream historyOutput,
             Executor executor,
-            @Nullable Predicate<String> isDelegated,
+            @Nullable Divisions divisions,
             int batchSize) {
-        knowsAllLineages = isDelegated == null;
+        knowsAllLineages = divisions == null;
         deliveryBatchSize = Math.min(batchSize, MAX_DELIVERY_BATCH_SIZE);
         history = new HistorySink(historyOutput);
         window = new EventWindow(settings);
-        stages = new Stages(settings, findings, history, window, isDelegated);
+        stages = new Stages(settings, findings, history, window, divisions);
         pipeline = new Pipeline(stages, executor, batchSize);
         commands = stages.getCommands();
         legPartitions = stages.getLegPartitions();
@@ -93,6 +94,29 @@ public final class Checker {
     /** Adds a consumer that must get every event after {@code afterOffset} that {@code filter} matches. */
     public synchronized ConsumerRecorder addConsumer(String name, EventFilter filter, long afterOffset) {
         return addRecorder(new Observation.Consumer(name, filter, afterOffset), null);
+    }
+
+    /**
+     * Adds the first consumer of a checker that does not read the whole feed, from which the rules then read their events. {@code
+     * filter} must match every event of this checker's division, and all that the later consumers' filters match.
+     *
+     * <p>The rules about calls and commands notice most events that the reference omits. To exclude the rest, compare {@link
+     * #getDigests} with those of a checker that reads the whole feed, which also finds call ids that two divisions use.
+     */
+    public synchronized ConsumerRecorder addReference(String name, EventFilter filter, long afterOffset) {
+        if (!consumers.isEmpty()) {
+            throw new IllegalArgumentException("the reference " + name + " is not the first consumer");
+        }
+        history.write(new Observation.Reference());
+        hasReference = true;
+        window.setStartOffset(afterOffset);
+        submittedOffset = afterOffset;
+        return addRecorder(new Observation.Consumer(name, filter, afterOffset), null);
+    }
+
+    /** Returns whether the consumer with the index {@code consumerId} supplies the rules' events. */
+    boolean isSupplier(int consumerId, boolean unfiltered) {
+        return hasReference ? consumerId == 0 : unfiltered;
     }
 
     /** Adds the consumers of one partition. Add all partitions of a subscription that this history has before the first delivery to any. */
@@ -123,6 +147,9 @@ public final class Checker {
                     "consumer " + name + " filters by call_ids or interaction_ids, but this checker delegates calls");
         }
 
+        if (hasReference && filter.equals(EventFilter.ALL)) {
+            throw new IllegalArgumentException("consumer " + name + " is unfiltered, but this checker has a reference");
+        }
         var consumer = new ConsumerRecorder(this, findings, history, consumers.size(), observation, partition);
         history.write(partition == null ? observation : new Observation.Partition(partition, filter, afterOffset));
         consumers.add(consumer);
@@ -179,6 +206,16 @@ public final class Checker {
     /** Returns the offset through which unfiltered consumers have received the events. */
     public long getHeadOffset() {
         return Math.max(0, submittedOffset);
+    }
+
+    /** Returns the offset after which the history starts. */
+    public long getStartOffset() {
+        return window.getStartOffset();
+    }
+
+    /** Returns the digest of each division that has a recorded event. */
+    public Map<Integer, EventDigest> getDigests() {
+        return pipeline.queryAfterFlush(stages::copyDigests);
     }
 
     /** Returns the first violations of each rule so far. Like the queries below, it waits for the executor. */
@@ -258,25 +295,28 @@ public final class Checker {
         if (batch.size() == 0 || batch.getDelivery(batch.size() - 1).offset <= lastOffset) {
             return;
         }
-        List<Input> events = new ArrayList<>(batch.size());
+        List<Input.FeedEvent> events = new ArrayList<>(batch.size());
         for (int index = 0; index < batch.size(); index++) {
             EventBatch.Delivery delivery = batch.getDelivery(index);
-            if (delivery.offset == lastOffset + events.size() + 1) {
+            if (hasReference ? delivery.offset > lastOffset : delivery.offset == lastOffset + 1) {
+                lastOffset = delivery.offset;
                 events.add(new Input.FeedEvent(
-                        Arrays.copyOfRange(delivery.bytes, delivery.start, delivery.end), delivery.contentHash));
+                        lastOffset,
+                        Arrays.copyOfRange(delivery.bytes, delivery.start, delivery.end),
+                        delivery.contentHash));
             }
         }
         if (!events.isEmpty()) {
-            submitEvents(lastOffset, events);
+            submitEvents(events);
         }
     }
 
-    private synchronized void submitEvents(long afterOffset, List<Input> events) {
+    private synchronized void submitEvents(List<Input.FeedEvent> events) {
         // Another consumer may have submitted some of them meanwhile.
-        long submittedCount = submittedOffset - afterOffset;
-        if (submittedCount < events.size()) {
-            submittedOffset = afterOffset + events.size();
-            pipeline.submitInputs(events.subList((int) submittedCount, events.size()));
+        events.removeIf(event -> event.offset <= submittedOffset);
+        if (!events.isEmpty()) {
+            submittedOffset = events.getLast().offset;
+            pipeline.submitInputs(events);
         }
     }
 
@@ -310,7 +350,7 @@ public final class Checker {
         return new Verdict(
                 findings.getCountsByPromise(),
                 findings.getExamples(),
-                getHeadOffset() - window.getStartOffset(),
+                window.getEventCount(),
                 deliveryCount,
                 commands.getCommandCount(),
                 legPartitions.stream().mapToLong(LegLedger::getSignalCount).sum(),

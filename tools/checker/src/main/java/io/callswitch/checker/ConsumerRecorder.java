@@ -15,7 +15,7 @@ public final class ConsumerRecorder {
     private final int id;
     private final String name;
     private final EventFilter filter;
-    private final boolean unfiltered;
+    private final boolean suppliesEvents;
     private final @Nullable SubscriptionPartition partition;
     private final LongArrayList unwrittenOrdinals = new LongArrayList();
     private final LongArrayList unwrittenOffsets = new LongArrayList();
@@ -54,7 +54,7 @@ public final class ConsumerRecorder {
         orderedDeliveries = partition != null && partition.causal()
                 ? checker.addToPartitionOrder(partition, start.afterOffset())
                 : null;
-        unfiltered = partition == null && filter.equals(EventFilter.ALL);
+        suppliesEvents = checker.isSupplier(id, partition == null && filter.equals(EventFilter.ALL));
         position = start.afterOffset();
         highestPosition = position;
         stream = checker.openStream(name, filter, partition, position, acknowledgments);
@@ -97,7 +97,7 @@ public final class ConsumerRecorder {
 
     /** Does the same for several events, which share the locks. */
     public void recordEvents(EventBatch batch) {
-        if (unfiltered) {
+        if (suppliesEvents) {
             checker.offerEvents(batch);
         }
         synchronized (this) {
@@ -178,6 +178,14 @@ public final class ConsumerRecorder {
     /** Records a deliberate move, as by {@code seek} or after {@code cursor_expired}, which voids acknowledgments. */
     public synchronized void recordSeek(long afterOffset) {
         writeObservation(new Observation.Seek(id, afterOffset));
+        // A new stream would have to match its filter against the whole replay window.
+        if (afterOffset >= position
+                && confirmedCursor == 0
+                && connectionNumber == 0
+                && stream.trySkipAhead(afterOffset)) {
+            setPosition(afterOffset);
+            return;
+        }
         acknowledgments = new Acknowledgments();
         connectionNumber = 0;
         confirmedCursor = 0;

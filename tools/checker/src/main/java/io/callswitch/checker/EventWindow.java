@@ -20,6 +20,7 @@ final class EventWindow {
     private volatile long headOffset;
 
     private long addedOffset;
+    private long eventCount;
 
     EventWindow(CheckerSettings settings) {
         hashWindow = settings.hashWindow();
@@ -65,9 +66,18 @@ final class EventWindow {
         return Math.max(startOffset, headOffset - summaries.length);
     }
 
-    /** Adds the next event, which readers see after {@link #publishHead}. Call that every {@link #CHUNK_SIZE} events at least. A malformed event has no summary. */
-    void addEvent(int contentHash, @Nullable EventSummary summary) {
-        long offset = ++addedOffset;
+    long getEventCount() {
+        return eventCount;
+    }
+
+    /** Adds an event after all others, which readers see after {@link #publishHead}. A malformed event has no summary. */
+    void addEvent(long offset, int contentHash, @Nullable EventSummary summary) {
+        // The ring's spare chunks cover only this much above the head, from which readers compute the floor.
+        if (offset - headOffset > CHUNK_SIZE) {
+            headOffset = offset - 1;
+        }
+        addedOffset = offset;
+        eventCount++;
         int[] chunk = hashChunks[getChunkIndex(offset)];
         if (chunk == null) {
             chunk = new int[CHUNK_SIZE];

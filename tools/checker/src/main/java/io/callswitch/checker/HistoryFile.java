@@ -22,6 +22,7 @@ public final class HistoryFile {
 
     private final Checker checker;
     private final List<ConsumerRecorder> consumers = new ArrayList<>();
+    private boolean expectsReference;
 
     private HistoryFile(CheckerSettings settings) {
         checker = new Checker(settings, null, ForkJoinPool.commonPool(), null);
@@ -69,8 +70,12 @@ public final class HistoryFile {
             case Observation.Phone line -> checker.recordPhone(line.phone());
             case Observation.EventContent line -> replayEvent(line.json().getBytes(UTF_8));
             case Observation.FeedStart line -> checker.recordFeedStart(line.afterOffset());
+            case Observation.Reference _ -> expectsReference = true;
             case Observation.Consumer line ->
-                consumers.add(checker.addConsumer(line.name(), line.filter(), line.afterOffset()));
+                consumers.add(
+                        expectsReference && consumers.isEmpty()
+                                ? checker.addReference(line.name(), line.filter(), line.afterOffset())
+                                : checker.addConsumer(line.name(), line.filter(), line.afterOffset()));
             case Observation.Partition line ->
                 consumers.add(checker.addPartition(line.partition(), line.filter(), line.afterOffset()));
             case Observation.Ordinals line -> replayOrdinals(line);

@@ -49,11 +49,14 @@ abstract sealed class Input {
     }
 
     static final class FeedEvent extends Input {
+        final long offset;
         final byte[] json;
         final int contentHash;
 
         /** Whether another checker judges the event's call. Then only a join or split has its {@code data} parsed. */
         boolean delegated;
+
+        int divisionNumber = Divisions.NONE;
 
         /** Null if the JSON is malformed. */
         @Nullable
@@ -62,7 +65,8 @@ abstract sealed class Input {
         @Nullable
         EventSummary summary;
 
-        FeedEvent(byte[] json, int contentHash) {
+        FeedEvent(long offset, byte[] json, int contentHash) {
+            this.offset = offset;
             this.json = json;
             this.contentHash = contentHash;
         }

@@ -18,6 +18,7 @@ import tools.jackson.databind.JsonNode;
     @JsonSubTypes.Type(value = Observation.Phone.class, name = "phone"),
     @JsonSubTypes.Type(value = Observation.EventContent.class, name = "event"),
     @JsonSubTypes.Type(value = Observation.FeedStart.class, name = "feed_start"),
+    @JsonSubTypes.Type(value = Observation.Reference.class, name = "reference"),
     @JsonSubTypes.Type(value = Observation.Consumer.class, name = "consumer"),
     @JsonSubTypes.Type(value = Observation.Partition.class, name = "partition"),
     @JsonSubTypes.Type(value = Observation.Ordinals.class, name = "ordinals"),
@@ -71,6 +72,9 @@ sealed interface Observation {
     record EventContent(String json) implements Observation {}
 
     record FeedStart(long afterOffset) implements Observation {}
+
+    /** Declares that the next consumer is the reference. */
+    record Reference() implements Observation {}
 
     record Consumer(String name, EventFilter filter, long afterOffset) implements Observation {}
 

@@ -43,6 +43,12 @@ public final class ParallelRecorder {
         }
     }
 
+    /** Moves the start. No handler may be running. */
+    public synchronized void recordSeek(long afterOffset) {
+        handledOffset = afterOffset;
+        recorder.recordSeek(afterOffset);
+    }
+
     /** Records a {@code ready} message. Its offset is no claim, because earlier events may still wait for a handler. */
     public synchronized void recordConnection(long consumerEpoch) {
         recorder.recordConnection(consumerEpoch, handledOffset);

@@ -36,7 +36,7 @@ final class Pipeline {
     private final List<OrderedStage> orderedStages = new ArrayList<>();
 
     private final ArrayDeque<CompletableFuture<Void>> batchesInFlight = new ArrayDeque<>();
-    private final Queue<List<Input>> waitingInputs = new ConcurrentLinkedQueue<>();
+    private final Queue<List<? extends Input>> waitingInputs = new ConcurrentLinkedQueue<>();
     private final AtomicLong inputCount = new AtomicLong();
 
     Pipeline(Stages stages, Executor executor, int batchSize) {
@@ -57,7 +57,7 @@ final class Pipeline {
     }
 
     /** Blocks while too many batches are in flight. */
-    void submitInputs(List<Input> inputs) {
+    void submitInputs(List<? extends Input> inputs) {
         waitingInputs.add(inputs);
         if (inputCount.addAndGet(inputs.size()) % batchSize < inputs.size()) {
             startBatch(MAX_BATCHES_IN_FLIGHT);
@@ -72,7 +72,7 @@ final class Pipeline {
 
     private synchronized void startBatch(int maxRemainingCount) {
         List<Input> batch = new ArrayList<>(2 * batchSize);
-        for (List<Input> inputs = waitingInputs.poll(); inputs != null; inputs = waitingInputs.poll()) {
+        for (List<? extends Input> inputs = waitingInputs.poll(); inputs != null; inputs = waitingInputs.poll()) {
             for (int index = 0; index < inputs.size(); index++) {
                 batch.add(inputs.get(index));
             }

@@ -2,11 +2,14 @@ package io.callswitch.checker;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.time.DateTimeException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
@@ -16,7 +19,8 @@ final class Stages {
     private final Findings findings;
     private final HistorySink history;
     private final EventWindow window;
-    private final @Nullable Predicate<String> isDelegated;
+    private final @Nullable Divisions divisions;
+    private final Int2ObjectMap<EventDigest> digestsByDivision = new Int2ObjectOpenHashMap<>();
     private final CallLedger calls;
     private final CommandLedger commands;
     private final List<LegLedger> legPartitions;
@@ -29,8 +33,8 @@ final class Stages {
             Findings findings,
             HistorySink history,
             EventWindow window,
-            @Nullable Predicate<String> isDelegated) {
-        this.isDelegated = isDelegated;
+            @Nullable Divisions divisions) {
+        this.divisions = divisions;
         this.findings = findings;
         this.history = history;
         this.window = window;
@@ -49,15 +53,18 @@ final class Stages {
         return legPartitions;
     }
 
+    Map<Integer, EventDigest> copyDigests() {
+        return new TreeMap<>(digestsByDivision);
+    }
+
     void parseInput(Input input) {
         if (input instanceof Input.FeedEvent event) {
             try {
                 parseEvent(event);
             } catch (JacksonException | IllegalArgumentException | DateTimeException cause) {
-                long offset = PublicJson.parseOffset(event.json);
                 String detail =
                         cause instanceof JacksonException syntax ? syntax.getOriginalMessage() : cause.getMessage();
-                findings.report(Rule.MALFORMED_MESSAGE, "offset " + offset + ": " + detail);
+                findings.report(Rule.MALFORMED_MESSAGE, "offset " + event.offset + ": " + detail);
             }
         }
     }
@@ -133,7 +140,11 @@ final class Stages {
                 order.addEvent(event.summary);
             }
         }
-        window.addEvent(event.contentHash, event.summary);
+        if (event.divisionNumber != Divisions.NONE) {
+            EventDigest digest = digestsByDivision.getOrDefault(event.divisionNumber, EventDigest.EMPTY);
+            digestsByDivision.put(event.divisionNumber, digest.addEvent(event.offset, event.contentHash));
+        }
+        window.addEvent(event.offset, event.contentHash, event.summary);
     }
 
     /** May be called while the stages run. */
@@ -166,9 +177,10 @@ final class Stages {
     }
 
     private void parseEvent(Input.FeedEvent event) {
-        if (isDelegated != null) {
+        if (divisions != null) {
             Event envelope = EventParser.parseEnvelope(event.json);
-            event.delegated = isDelegated.test(envelope.interactionId());
+            event.divisionNumber = divisions.numberOfInteraction().applyAsInt(envelope.interactionId());
+            event.delegated = event.divisionNumber != Divisions.NONE && event.divisionNumber != divisions.ownNumber();
             if (event.delegated && !envelope.isJoinOrSplit()) {
                 event.parsed = envelope;
                 return;

@@ -72,6 +72,15 @@ final class StreamVerifier {
         verifyAndLimitWaitingSteps();
     }
 
+    /** Requires nothing through {@code offset}, unless the stream has unverified steps or acknowledged calls. */
+    synchronized boolean trySkipAhead(long offset) {
+        if (!waitingSteps.isEmpty() || acknowledgments.hasCallAcks()) {
+            return false;
+        }
+        skipThrough(offset);
+        return true;
+    }
+
     synchronized void close() {
         closed = true;
     }

@@ -71,6 +71,10 @@ class DelegationTest {
     }
 
     private static Checker createChecker(Predicate<String> isDelegated) {
-        return new Checker(CheckerSettings.createDefault(), null, Runnable::run, isDelegated);
+        return new Checker(
+                CheckerSettings.createDefault(),
+                null,
+                Runnable::run,
+                new Divisions(1, id -> isDelegated.test(id) ? 2 : 1));
     }
 }

@@ -90,7 +90,11 @@ public abstract class MessageConnection extends SimpleChannelInboundHandler<Obje
 
     public final void close() {
         detachListener();
-        getChannel().close();
+        // A channel whose socket could not be created, as at the file descriptor limit, has no event loop to close it
+        // on.
+        if (getChannel().isRegistered()) {
+            getChannel().close();
+        }
     }
 
     /** Closes the connection and reports {@code failure} to the listener, unless it is closed already. */

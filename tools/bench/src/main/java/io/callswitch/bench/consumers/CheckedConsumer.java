@@ -2,9 +2,11 @@ package io.callswitch.bench.consumers;
 
 import io.callswitch.bench.measurement.RunClock;
 import io.callswitch.bench.workload.ConsumerGroup;
+import io.callswitch.checker.Checker;
 import io.callswitch.checker.ConsumerRecorder;
 import io.callswitch.checker.EventBatch;
 import io.callswitch.checker.ParallelRecorder;
+import io.callswitch.client.CallswitchClient;
 import io.callswitch.client.consumer.ConsumerBuilder;
 import io.callswitch.client.consumer.ConsumerListener;
 import io.callswitch.client.consumer.EventConsumer;
@@ -16,6 +18,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Function;
 import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -29,30 +32,44 @@ final class CheckedConsumer implements ConsumerListener {
 
     private final @Nullable ParallelRecorder parallelRecorder;
     private final RunClock clock;
-    private final ConsumerBuilder builder;
+    private final Function<CallswitchClient, ConsumerBuilder> configuration;
+    private final long registeredOffset;
     private final ObjLongConsumer<Event> measurement;
-    private @Nullable EventConsumer consumer;
+    private volatile @Nullable EventConsumer consumer;
     private volatile long firstConnectionMicros = Long.MAX_VALUE;
     private volatile long lastReconnectMicros;
 
     /** {@code measurement} gets each event and the time at which it reached its handler. It runs on the I/O thread, unless the group has a {@code handler}. */
     CheckedConsumer(
             StreamSpecification specification,
-            ConsumerRecorder recorder,
+            Checker checker,
+            long afterOffset,
             RunClock clock,
-            ConsumerBuilder builder,
+            Function<CallswitchClient, ConsumerBuilder> configuration,
             ObjLongConsumer<Event> measurement) {
         this.specification = specification;
-        this.recorder = recorder;
+        recorder = specification.createRecorder(checker, afterOffset);
+        registeredOffset = afterOffset;
         this.clock = clock;
-        this.builder = builder;
+        this.configuration = configuration;
         this.measurement = measurement;
         parallelRecorder = specification.group().handler() == null ? null : recorder.createParallelRecorder();
     }
 
-    EventConsumer start() {
+    /** Connects after the offset from which the checker follows this consumer's filter. */
+    EventConsumer start(CallswitchClient client) {
+        return start(client, registeredOffset);
+    }
+
+    EventConsumer start(CallswitchClient client, long afterOffset) {
+        if (afterOffset != registeredOffset && parallelRecorder != null) {
+            parallelRecorder.recordSeek(afterOffset);
+        } else if (afterOffset != registeredOffset) {
+            recorder.recordSeek(afterOffset);
+        }
         ConsumerGroup.Handler handler = specification.group().handler();
-        builder.listener(this);
+        ConsumerBuilder builder =
+                configuration.apply(client).afterOffset(afterOffset).listener(this);
         consumer = handler == null
                 ? builder.handleInPlace().startBatches((events, _) -> handleInPlace(events))
                 : builder.executor(HANDLER_THREADS)

@@ -3,7 +3,6 @@ package io.callswitch.bench.consumers;
 import io.callswitch.bench.cluster.TargetCluster;
 import io.callswitch.bench.measurement.Latency;
 import io.callswitch.bench.measurement.RunClock;
-import io.callswitch.bench.traffic.ClientPacing;
 import io.callswitch.bench.traffic.TrafficPlan;
 import io.callswitch.bench.workload.ConsumerGroup;
 import io.callswitch.bench.workload.Fault;
@@ -11,11 +10,8 @@ import io.callswitch.checker.Checker;
 import io.callswitch.client.CallswitchClient;
 import io.callswitch.client.consumer.ConsumerBuilder;
 import io.callswitch.client.consumer.EventConsumer;
-import io.callswitch.client.model.Filter;
-import io.callswitch.launcher.ClientSchedulers;
+import io.callswitch.client.model.Event;
 import io.callswitch.launcher.LaunchException;
-import io.callswitch.transport.EventLoopScheduler;
-import java.net.URI;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -30,15 +26,13 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.ObjLongConsumer;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/**
- * All consumers of a run, spread over a few threads. The one from which the feed is counted has the first to itself. Groups
- * that are not live have separate threads, so that their backlogs delay the live ones only inside the cluster.
- */
+/** All consumers of one process. */
 public final class ConsumerFleet implements AutoCloseable {
 
     private static final int CONCURRENT_REQUEST_COUNT = 100;
@@ -51,19 +45,12 @@ public final class ConsumerFleet implements AutoCloseable {
     private final RunSubscriptions subscriptions;
     private final OtherCallsStalls otherCallsStalls;
     private final FeedObserver observer;
-    private final List<ConsumerThread> threads = new ArrayList<>();
-    private final Map<Pool, List<ConsumerThread>> threadsByPool = new HashMap<>();
-    private final Map<String, Integer> consumerCountsBySite = new HashMap<>();
+    private final ConsumerThreads threads;
+    private final Applications applications;
     private final List<CheckedConsumer> consumers = new ArrayList<>();
 
     // An abandoned subscription would extend the cluster's retention.
     private final Thread cleanupHook = new Thread(this::deleteSubscriptions, "delete-subscriptions");
-
-    /** The threads of a site's live groups, or of its other groups. */
-    private record Pool(String site, boolean live) {}
-
-    private record ConsumerThread(
-            EventLoopScheduler scheduler, CallswitchClient client, DeliveryStatistics statistics) {}
 
     public ConsumerFleet(
             TargetCluster cluster,
@@ -82,12 +69,8 @@ public final class ConsumerFleet implements AutoCloseable {
         subscriptions = new RunSubscriptions(cluster);
         otherCallsStalls = new OtherCallsStalls(cluster.getSwitchNodeIds());
         observer = new FeedObserver(clock, otherCallsStalls);
-        addThread(plan.listOwnSites().getFirst());
-        int siteThreadCount = Math.max(1, threadCount / plan.listOwnSites().size());
-        for (StreamSpecification stream : specifications) {
-            threadsByPool.computeIfAbsent(
-                    new Pool(stream.site(), stream.live()), pool -> addThreads(pool.site(), siteThreadCount));
-        }
+        threads = new ConsumerThreads(cluster, plan, specifications, threadCount);
+        applications = new Applications(cluster.getClient().getAdministration());
     }
 
     /** Returns the most streams that are open at once, if {@code faults} run. */
@@ -110,6 +93,13 @@ public final class ConsumerFleet implements AutoCloseable {
         return (int) peakCount;
     }
 
+    /** Returns the number of streams that have a client of their own. */
+    public int countApplications() {
+        return (int) specifications.stream()
+                .filter(stream -> stream.group().ownApplications())
+                .count();
+    }
+
     /** Creates the subscriptions, and returns once every consumer is connected, except for the late groups. */
     public void connectConsumers() {
         Runtime.getRuntime().addShutdownHook(cleanupHook);
@@ -118,21 +108,50 @@ public final class ConsumerFleet implements AutoCloseable {
                     + " has no unfiltered consumer. Use fewer partitions, or more unfiltered consumers.");
         }
         FeedStart.findOffset(cluster.getClient()).ifPresent(checker::recordFeedStart);
-        long historyOffset =
-                subscriptions.createCursor(specifications.getFirst()).join();
+        StreamSpecification first = specifications.getFirst();
+        CallswitchClient client = obtainClient(first).join();
+        addConsumer(first, subscriptions.createCursor(first, client).join())
+                .start(client)
+                .getReadiness()
+                .join();
+        // The checker follows each filter from before its subscription exists. Other processes may already send
+        // traffic, and
+        // matching a new filter against the events since then would take tens of milliseconds.
+        Map<String, Long> offsetsBySubscription = new HashMap<>();
+        specifications.stream()
+                .skip(1)
+                .filter(stream -> !stream.group().connectsLate())
+                .forEach(stream -> addConsumer(stream, offsetsBySubscription));
+        runConcurrently(consumers.subList(1, consumers.size()), this::subscribeAndConnect);
         runConcurrently(
                 specifications.stream()
-                        .skip(1)
-                        .filter(specification -> !specification.group().ephemeral())
+                        .filter(stream -> stream.group().connectsLate())
                         .toList(),
-                subscriptions::createCursor);
-        runConcurrently(
-                specifications.stream()
-                        .filter(stream -> !stream.group().connectsLate())
-                        .toList(),
-                stream -> addConsumer(stream, subscriptions.getStartOffset(stream, historyOffset))
-                        .start()
-                        .getReadiness());
+                stream -> obtainClient(stream)
+                        .thenCompose(own -> stream.group().ephemeral()
+                                ? CompletableFuture.completedFuture(0L)
+                                : subscriptions.createCursor(stream, own)));
+    }
+
+    private CompletableFuture<Long> subscribeAndConnect(CheckedConsumer checked) {
+        StreamSpecification stream = checked.specification;
+        return obtainClient(stream)
+                .thenCompose(client -> stream.group().ephemeral()
+                        ? checked.start(client).getReadiness()
+                        : subscriptions
+                                .createCursor(stream, client)
+                                .thenCompose(afterOffset ->
+                                        checked.start(client, afterOffset).getReadiness()));
+    }
+
+    private CompletableFuture<CallswitchClient> obtainClient(StreamSpecification stream) {
+        ConsumerThreads.ConsumerThread thread = threads.getPlacement(stream).thread();
+        return stream.group().ownApplications()
+                ? applications.obtainClient(
+                        stream.name(),
+                        () -> cluster.configureClient(
+                                thread.scheduler(), plan.workload().retries(), stream.site()))
+                : CompletableFuture.completedFuture(thread.client());
     }
 
     /**
@@ -154,11 +173,11 @@ public final class ConsumerFleet implements AutoCloseable {
         List<CheckedConsumer> prepared = new ArrayList<>();
         for (StreamSpecification stream : streams) {
             clock.sleepUntil(connectionMicros - lagMicros.applyAsLong(stream));
-            prepared.add(addConsumer(
-                    stream, offsetsBySubscription.computeIfAbsent(stream.name(), _ -> checker.getHeadOffset())));
+            prepared.add(addConsumer(stream, offsetsBySubscription));
         }
         clock.sleepUntil(connectionMicros);
-        return () -> prepared.forEach(CheckedConsumer::start);
+        return () -> prepared.forEach(
+                checked -> checked.start(obtainClient(checked.specification).join()));
     }
 
     public List<EventConsumer> listConsumers(Fault fault) {
@@ -202,25 +221,24 @@ public final class ConsumerFleet implements AutoCloseable {
     }
 
     public FeedCounts getFeedCounts() {
-        return threads.getFirst().scheduler().callAndWait(observer::getCounts);
+        return threads.getHistoryScheduler().callAndWait(observer::getCounts);
     }
 
     /** Returns, by switch node id, the highest latency in milliseconds of those seconds' actions that do not involve it. */
     public Map<String, Double> getOtherCallsStalls(int firstSecond, int lastSecond) {
-        return threads.getFirst().scheduler().callAndWait(() -> otherCallsStalls.getStalls(firstSecond, lastSecond));
+        return threads.getHistoryScheduler().callAndWait(() -> otherCallsStalls.getStalls(firstSecond, lastSecond));
     }
 
     /** Returns the live groups' latency for the deliveries since the previous call. */
     public Latency takeRecentLatency() {
         var total = Latency.createHistogram();
-        threads.forEach(thread ->
-                thread.scheduler().runAndWait(() -> thread.statistics().moveRecentLatencies(total)));
+        threads.visitStatistics(statistics -> statistics.moveRecentLatencies(total));
         return Latency.fromHistogram(total);
     }
 
     public DeliveryStatistics collectStatistics() {
         var total = new DeliveryStatistics();
-        threads.forEach(thread -> thread.scheduler().runAndWait(() -> total.addAll(thread.statistics())));
+        threads.visitStatistics(total::addAll);
         return total;
     }
 
@@ -236,6 +254,10 @@ public final class ConsumerFleet implements AutoCloseable {
     /** Returns whether another process has a partition of one of the subscriptions. */
     public boolean sharesSubscriptions() {
         return consumers.stream().anyMatch(checked -> checked.specification.shared());
+    }
+
+    public boolean readsWholeFeed() {
+        return !specifications.getFirst().isReference();
     }
 
     public void stopAllButHistoryConsumer() {
@@ -257,86 +279,66 @@ public final class ConsumerFleet implements AutoCloseable {
     /** Stops the threads, and deletes the subscriptions from a cluster that outlives the run. */
     @Override
     public void close() {
-        for (ConsumerThread thread : threads) {
-            thread.client().close();
-            thread.scheduler().close();
-        }
+        applications.closeClients();
+        threads.close();
         Runtime.getRuntime().removeShutdownHook(cleanupHook);
         deleteSubscriptions();
-    }
-
-    private List<ConsumerThread> addThreads(String site, int maxCount) {
-        // With a multiple of the gateways' number, each thread reads one gateway, which then wakes fewer threads.
-        int gatewayCount = cluster.getGatewayUrls(site, null).size();
-        return Stream.generate(() -> addThread(site))
-                .limit(maxCount < gatewayCount ? maxCount : maxCount - maxCount % gatewayCount)
-                .toList();
-    }
-
-    private ConsumerThread addThread(String site) {
-        EventLoopScheduler scheduler = ClientSchedulers.startScheduler(
-                "consumers-" + threads.size(), ClientPacing.selectForPlan(plan).consumerCycleMicros());
-        threads.add(new ConsumerThread(
-                scheduler,
-                cluster.configureClient(scheduler, plan.workload().retries(), site)
-                        .build(),
-                new DeliveryStatistics()));
-        return threads.getLast();
     }
 
     private void deleteSubscriptions() {
         if (!cluster.isLocal()) {
             runConcurrently(subscriptions.listOwnedSubscriptions(), subscriptions::deleteWhenUnused);
+            applications.revokeTokens();
         }
     }
 
-    private CheckedConsumer addConsumer(StreamSpecification specification, long afterOffset) {
-        int index = consumers.size();
-        String site = specification.site();
-        int indexInSite = consumerCountsBySite.merge(site, 1, Integer::sum) - 1;
-        // Otherwise the unfiltered consumers of every partition would start at the same gateway.
-        int placementIndex = indexInSite
-                + (plan.partition().number() - 1)
-                        * (int) specifications.stream()
-                                .takeWhile(StreamSpecification::canSupplyHistory)
-                                .count();
-        List<ConsumerThread> pool = Objects.requireNonNull(threadsByPool.get(new Pool(site, specification.live())));
-        ConsumerThread thread = index == 0 ? threads.getFirst() : pool.get(indexInSite % pool.size());
-        ConsumerGroup group = specification.group();
-        Filter filter = specification.filter();
-        List<URI> gatewayUrls = cluster.getGatewayUrls(site, group.gateway());
+    /** Starts at the checker's head, or where another partition of the subscription does. */
+    private CheckedConsumer addConsumer(StreamSpecification stream, Map<String, Long> offsetsBySubscription) {
+        return addConsumer(stream, offsetsBySubscription.computeIfAbsent(stream.name(), _ -> checker.getHeadOffset()));
+    }
+
+    private CheckedConsumer addConsumer(StreamSpecification stream, long afterOffset) {
+        ConsumerThreads.Placement placement = threads.getPlacement(stream);
+        consumers.add(new CheckedConsumer(
+                stream,
+                checker,
+                afterOffset,
+                clock,
+                client -> configureConsumer(client, stream, placement),
+                createMeasurement(stream, placement.thread(), /* countsFeed= */ consumers.isEmpty())));
+        return consumers.getLast();
+    }
+
+    private static ConsumerBuilder configureConsumer(
+            CallswitchClient client, StreamSpecification stream, ConsumerThreads.Placement placement) {
+        ConsumerGroup group = stream.group();
         ConsumerBuilder builder = (group.ephemeral()
-                        ? thread.client().consumeEvents(filter)
-                        : thread.client().consumeSubscription(specification.name()))
-                .afterOffset(afterOffset)
+                        ? client.consumeEvents(stream.filter())
+                        : client.consumeSubscription(stream.name()))
                 .ackInterval(Duration.ofMillis(group.ackIntervalMs()))
                 .compression(group.compression())
                 .movable(group.gateway() == null)
-                .preferredGateway(gatewayUrls.get(placementIndex % gatewayUrls.size()))
-                .transport(group.transports()
-                        .get(placementIndex
-                                / gatewayUrls.size()
-                                % group.transports().size()));
-        DeliveryStatistics.Group statistics =
-                thread.statistics().addConsumer(specification.groupName(), site, specification.live());
-        if (group.partitions() > 1) {
-            builder.partition(specification.partitionIndex());
-        }
-        var recorder = specification.createRecorder(checker, afterOffset);
-        consumers.add(new CheckedConsumer(specification, recorder, clock, builder, (event, receivedMicros) -> {
+                .preferredGateway(placement.gatewayUrl())
+                .transport(placement.transport());
+        return group.partitions() > 1 ? builder.partition(stream.partitionIndex()) : builder;
+    }
+
+    private ObjLongConsumer<Event> createMeasurement(
+            StreamSpecification stream, ConsumerThreads.ConsumerThread thread, boolean countsFeed) {
+        DeliveryStatistics statistics = thread.statistics();
+        DeliveryStatistics.Group group = statistics.addConsumer(stream.groupName(), stream.site(), stream.live());
+        boolean onIoThread = stream.group().handler() == null;
+        return (event, receivedMicros) -> {
             long actionTag = clock.getTagCodec().findTag(event.getBuffer());
-            if (group.handler() == null) {
-                thread.statistics().recordDelivery(statistics, actionTag, receivedMicros, clock);
+            if (onIoThread) {
+                statistics.recordDelivery(group, actionTag, receivedMicros, clock);
             } else {
-                thread.scheduler()
-                        .execute(
-                                () -> thread.statistics().recordDelivery(statistics, actionTag, receivedMicros, clock));
+                thread.scheduler().execute(() -> statistics.recordDelivery(group, actionTag, receivedMicros, clock));
             }
-            if (index == 0) {
+            if (countsFeed) {
                 observer.recordEvent(event, actionTag, receivedMicros);
             }
-        }));
-        return consumers.getLast();
+        };
     }
 
     /** Keeps {@link #CONCURRENT_REQUEST_COUNT} operations in progress, so that a slow one delays no other. */

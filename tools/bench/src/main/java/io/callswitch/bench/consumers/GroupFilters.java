@@ -1,5 +1,6 @@
 package io.callswitch.bench.consumers;
 
+import io.callswitch.bench.traffic.Companies;
 import io.callswitch.bench.traffic.TrafficPlan;
 import io.callswitch.bench.workload.ConsumerGroup;
 import io.callswitch.client.model.EventType;
@@ -38,12 +39,32 @@ final class GroupFilters {
                                 .map(EventType::getName)
                                 .toList(),
                         Filter.ALL::withTypes);
+            case COMPANY -> {
+                var companies = new Companies(plan);
+                yield IntStream.range(0, plan.getApplicationCount(group))
+                        .mapToObj(index -> Filter.ALL.withQueues(TrafficPlan.formatQueue(
+                                companies.findQueueOfApplication(index, plan.getApplicationCount(group)))))
+                        .toList();
+            }
             case EACH_AGENT ->
                 agentIds.flatMap(agentId ->
                                 Collections.nCopies(group.consumersPerValue(), Filter.ALL.withAgentIds(agentId))
                                         .stream())
                         .toList();
         };
+    }
+
+    /** Returns whether each consumer of {@code group} matches the calls of only one queue, if the workload has companies. */
+    static boolean followsQueues(ConsumerGroup group) {
+        return group.filter() == ConsumerGroup.FilterKind.COMPANY
+                || group.filter() == ConsumerGroup.FilterKind.EACH_AGENT;
+    }
+
+    /** Returns that queue. */
+    static int findQueue(ConsumerGroup group, int consumerIndex, int consumerCount, Companies companies) {
+        return group.filter() == ConsumerGroup.FilterKind.COMPANY
+                ? companies.findQueueOfApplication(consumerIndex, consumerCount)
+                : companies.findQueueOfAgent(consumerIndex / group.consumersPerValue());
     }
 
     /** Assigns round-robin, and repeats values until no consumer has an empty filter, which would match everything. */

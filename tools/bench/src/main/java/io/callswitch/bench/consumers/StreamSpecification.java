@@ -1,5 +1,6 @@
 package io.callswitch.bench.consumers;
 
+import io.callswitch.bench.traffic.Companies;
 import io.callswitch.bench.traffic.Partition;
 import io.callswitch.bench.traffic.TrafficPlan;
 import io.callswitch.bench.workload.ConsumerGroup;
@@ -33,17 +34,26 @@ record StreamSpecification(
         Filter filter,
         boolean live,
         boolean canSupplyHistory) {
+    /** No result lists this group. */
+    private static final String REFERENCE_GROUP_NAME = "(reference)";
 
     /** Sites and processes take a group's consumers in turn. They take partitions in consecutive ranges, so that few subscriptions are shared. */
     static List<StreamSpecification> listStreams(TrafficPlan plan, String runId, @Nullable Instant startTime) {
         List<StreamSpecification> streams = new ArrayList<>();
         List<String> sites = plan.listOwnSites();
+        Companies companies = plan.dividesQueues() ? new Companies(plan) : null;
         int consumerCount = 0;
         for (var entry : plan.workload().consumers().entrySet()) {
             ConsumerGroup group = entry.getValue();
             List<Filter> filters = GroupFilters.createFilters(group, plan);
             for (int index = 0; index < filters.size(); index++) {
-                int[] partitionIndexes = selectPartitions(plan.partition(), index, filters.size(), group.partitions());
+                int[] partitionIndexes = companies != null && GroupFilters.followsQueues(group)
+                        ? selectAllOrNone(
+                                group,
+                                companies.getPartitionNumber(
+                                                GroupFilters.findQueue(group, index, filters.size(), companies))
+                                        == plan.partition().number())
+                        : selectPartitions(plan.partition(), index, filters.size(), group.partitions());
                 boolean shared = partitionIndexes.length > 0 && partitionIndexes.length < group.partitions();
                 String name = (shared ? formatSharedRunId(startTime) : runId) + "-" + consumerCount++;
                 for (int partitionIndex : partitionIndexes) {
@@ -60,7 +70,36 @@ record StreamSpecification(
                 }
             }
         }
+        if (companies != null && streams.stream().allMatch(stream -> GroupFilters.followsQueues(stream.group))) {
+            streams.add(createReference(plan, runId, companies));
+        }
         return streams;
+    }
+
+    /** Returns whether the checker reads its events from this stream, although it has only this process's queues. */
+    boolean isReference() {
+        return groupName.equals(REFERENCE_GROUP_NAME);
+    }
+
+    private static StreamSpecification createReference(TrafficPlan plan, String runId, Companies companies) {
+        return new StreamSpecification(
+                runId + "-reference",
+                0,
+                /* shared= */ false,
+                plan.listOwnSites().getFirst(),
+                REFERENCE_GROUP_NAME,
+                ConsumerGroup.createReference(
+                        plan.workload().consumers().values().stream().anyMatch(ConsumerGroup::compression)),
+                Filter.ALL.withQueues(companies
+                        .streamQueues(plan.partition())
+                        .mapToObj(TrafficPlan::formatQueue)
+                        .toArray(String[]::new)),
+                /* live= */ true,
+                /* canSupplyHistory= */ true);
+    }
+
+    private static int[] selectAllOrNone(ConsumerGroup group, boolean all) {
+        return IntStream.range(0, all ? group.partitions() : 0).toArray();
     }
 
     boolean isTargetOf(Fault fault) {
@@ -70,6 +109,9 @@ record StreamSpecification(
     ConsumerRecorder createRecorder(Checker checker, long afterOffset) {
         var eventFilter = new EventFilter(
                 filter.types(), filter.agentIds(), filter.queues(), filter.callIds(), filter.interactionIds());
+        if (isReference()) {
+            return checker.addReference(name, eventFilter, afterOffset);
+        }
         return group.partitions() == 1 && group.handler() == null
                 ? checker.addConsumer(name, eventFilter, afterOffset)
                 : checker.addPartition(

@@ -64,7 +64,13 @@ public record BenchResult(
     }
 
     /** Which of several generators a result is from, and the encoded histograms from which {@link ResultMerger} works. */
-    public record PartitionResult(int number, int count, Map<String, String> histograms) {}
+    public record PartitionResult(
+            int number,
+            int count,
+            Map<String, String> histograms,
+
+            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+            FeedCoverage coverage) {}
 
     /** One consumer group, or its part in one {@code site}. It is {@code live} unless the workload delays it. {@code consumerCount} counts each partition. */
     public record GroupResult(

@@ -23,6 +23,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Function;
 import org.HdrHistogram.Histogram;
+import org.jspecify.annotations.Nullable;
 
 /** Everything that a run observed, from which its result is computed. */
 public record Measurements(
@@ -49,7 +50,12 @@ public record Measurements(
             double stealFraction) {}
 
     public BenchResult createResult(
-            String workloadName, TrafficPlan plan, long seed, Verdict verdict, List<String> runErrors) {
+            String workloadName,
+            TrafficPlan plan,
+            long seed,
+            Verdict verdict,
+            @Nullable FeedCoverage coverage,
+            List<String> runErrors) {
         var histograms = new LatencyHistograms();
         histograms.addHistogram(LatencyHistograms.COMMANDS, actions.getCommandLatencies());
         histograms.addHistogram(LatencyHistograms.REFUSALS, actions.getRefusalLatencies());
@@ -132,7 +138,7 @@ public record Measurements(
                 plan.partition().count() == 1
                         ? null
                         : new BenchResult.PartitionResult(
-                                plan.partition().number(), plan.partition().count(), histograms.encodeAll()));
+                                plan.partition().number(), plan.partition().count(), histograms.encodeAll(), coverage));
     }
 
     /** Returns the reasons why the figures may describe the generator or its host, and not the cluster. */

@@ -6,6 +6,7 @@ import io.callswitch.bench.report.BenchResult.GroupResult;
 import io.callswitch.bench.report.BenchResult.PartitionResult;
 import io.callswitch.bench.report.BenchResult.PromiseResult;
 import io.callswitch.bench.report.BenchResult.Second;
+import io.callswitch.checker.Promise;
 import io.callswitch.launcher.LaunchException;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -58,6 +59,9 @@ public final class ResultMerger {
 
     private BenchResult createResult() {
         BenchResult first = results.getFirst();
+        FeedCoverage.Comparison coverage = FeedCoverage.comparePartitions(results.stream()
+                .flatMap(result -> Stream.ofNullable(getPartition(result).coverage()))
+                .toList());
         List<GroupResult> groups =
                 mergeByKey(results, BenchResult::consumerGroups, GroupResult::name, this::mergeGroup);
         return new BenchResult(
@@ -65,8 +69,11 @@ public final class ResultMerger {
                 first.scale(),
                 first.seed(),
                 first.durationSeconds(),
-                results.stream().allMatch(BenchResult::passed),
-                sumCounts(results, BenchResult::violations),
+                results.stream().allMatch(BenchResult::passed)
+                        && coverage.violations().isEmpty()
+                        && coverage.errors().isEmpty(),
+                sumCounts(results, BenchResult::violations)
+                        + coverage.violations().size(),
                 first.liveCalls(),
                 (int) sumCounts(results, BenchResult::consumerCount),
                 sumRates(results, BenchResult::actionsPerSecond),
@@ -95,9 +102,13 @@ public final class ResultMerger {
                 first.nodes(),
                 first.serverProfile(),
                 mergeChecked(results.stream().map(BenchResult::checked).toList()),
-                mergeByKey(results, BenchResult::promises, PromiseResult::name, ResultMerger::mergePromise),
-                concatenateMessages(BenchResult::violationExamples),
-                concatenateMessages(BenchResult::errors),
+                mergeByKey(results, BenchResult::promises, PromiseResult::name, parts -> mergePromise(parts, coverage)),
+                Stream.concat(
+                                concatenateMessages(BenchResult::violationExamples).stream(),
+                                coverage.violations().stream())
+                        .toList(),
+                Stream.concat(concatenateMessages(BenchResult::errors).stream(), coverage.errors().stream())
+                        .toList(),
                 concatenateMessages(BenchResult::doubts),
                 mergeByKey(results, BenchResult::timeline, Second::second, ResultMerger::mergeSecond).stream()
                         .sorted(Comparator.comparingInt(Second::second))
@@ -193,9 +204,13 @@ public final class ResultMerger {
                 unverifiedByCause);
     }
 
-    private static PromiseResult mergePromise(List<PromiseResult> parts) {
+    private static PromiseResult mergePromise(List<PromiseResult> parts, FeedCoverage.Comparison coverage) {
+        boolean concernsCoverage = parts.getFirst().name().equalsIgnoreCase(Promise.NO_SILENT_LOSS.name());
         return new PromiseResult(
-                parts.getFirst().name(), parts.getFirst().description(), sumCounts(parts, PromiseResult::violations));
+                parts.getFirst().name(),
+                parts.getFirst().description(),
+                sumCounts(parts, PromiseResult::violations)
+                        + (concernsCoverage ? coverage.violations().size() : 0));
     }
 
     /** Each percentile is that of the worst partition. */

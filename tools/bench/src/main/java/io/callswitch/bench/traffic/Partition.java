@@ -1,8 +1,8 @@
 package io.callswitch.bench.traffic;
 
+import io.callswitch.checker.Divisions;
 import io.callswitch.launcher.LaunchException;
-import java.util.Set;
-import java.util.function.Predicate;
+import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -33,16 +33,18 @@ public record Partition(int number, int count) {
                 + Integer.toUnsignedString(serial, Character.MAX_RADIX);
     }
 
-    /** Returns the test for the interaction ids of the other partitions, or null if there are none. */
-    public @Nullable Predicate<String> createForeignInteractionTest() {
+    /** Returns the division of the checker's rules among the partitions, or null if there is only one. */
+    public @Nullable Divisions createDivisions() {
         if (count == 1) {
             return null;
         }
-        Set<String> prefixes = IntStream.rangeClosed(1, count)
-                .filter(other -> other != number)
-                .mapToObj(other -> INTERACTION_PREFIX + other + INTERACTION_SEPARATOR)
-                .collect(Collectors.toSet());
-        return id -> prefixes.contains(id.substring(0, id.indexOf(INTERACTION_SEPARATOR) + 1));
+        Map<String, Integer> numbersByPrefix = IntStream.rangeClosed(1, count)
+                .boxed()
+                .collect(Collectors.toMap(other -> INTERACTION_PREFIX + other + INTERACTION_SEPARATOR, other -> other));
+        return new Divisions(
+                number,
+                id -> numbersByPrefix.getOrDefault(
+                        id.substring(0, id.indexOf(INTERACTION_SEPARATOR) + 1), Divisions.NONE));
     }
 
     /** Returns whether the item at {@code index} of a list belongs to this partition. */

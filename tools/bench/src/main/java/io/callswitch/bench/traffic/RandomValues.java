@@ -3,6 +3,7 @@ package io.callswitch.bench.traffic;
 import io.callswitch.bench.measurement.ActionTagCodec;
 import io.callswitch.bench.workload.Workload;
 import java.util.SplittableRandom;
+import org.jspecify.annotations.Nullable;
 
 /** One generator thread's seeded draws. */
 public final class RandomValues {
@@ -12,13 +13,18 @@ public final class RandomValues {
     final SplittableRandom random;
     private final TrafficPlan plan;
     private final WeightedChoice queues;
+    private final @Nullable Companies companies;
     private final String textPool;
 
     public RandomValues(TrafficPlan plan, SplittableRandom random) {
         this.plan = plan;
         this.random = random;
-        queues = WeightedChoice.createZipf(
-                plan.workload().queues(), plan.workload().distributions().queueExponent());
+        companies = plan.workload().companies() == 0 ? null : new Companies(plan);
+        queues = companies != null
+                ? companies.createQueueChoice(plan.partition())
+                : WeightedChoice.createZipf(
+                        plan.workload().queues(),
+                        plan.workload().distributions().queueExponent());
         textPool = SyntheticText.generateText(plan.workload().payload().content(), TEXT_POOL_LENGTH, random);
     }
 
@@ -39,7 +45,16 @@ public final class RandomValues {
     }
 
     public String drawQueue() {
-        return TrafficPlan.formatQueue(queues.drawIndex(random));
+        return TrafficPlan.formatQueue(drawQueueIndex());
+    }
+
+    int drawQueueIndex() {
+        return queues.drawIndex(random);
+    }
+
+    /** With companies, only the queue's own agents take its calls. */
+    String drawAgentId(int queueIndex) {
+        return companies == null ? drawAgentId() : TrafficPlan.formatAgentId(companies.drawAgent(queueIndex, random));
     }
 
     public String drawAgentId() {

@@ -84,9 +84,10 @@ final class Sessions {
                 .flows()
                 .forEach((name, flow) ->
                         startProcess(phase -> plan.getFlowRate(phase, name), micros -> startSession(flow, micros)));
-        for (Activity activity : plan.workload().activities().values()) {
-            startProcess(phase -> plan.getActivityRate(phase, activity), micros -> startActivity(activity, micros));
-        }
+        plan.workload()
+                .activities()
+                .forEach((name, activity) -> startProcess(
+                        phase -> plan.getActivityRate(phase, name), micros -> startActivity(activity, micros)));
     }
 
     /** Adds sessions of {@code flow} that offer {@code eventRate} in all generators together. A rate of 0 ends them. */

@@ -171,6 +171,10 @@ record StepRunner(
         }
 
         private void finishStep() {
+            steps.get(index)
+                    .assign()
+                    .forEach((name, template) -> variables.setValue(
+                            name, variables.resolveTemplate(template).toString()));
             if (++index < steps.size()) {
                 scheduleStep(clock.getMicros());
             } else {

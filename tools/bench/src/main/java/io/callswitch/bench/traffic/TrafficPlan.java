@@ -1,6 +1,7 @@
 package io.callswitch.bench.traffic;
 
 import io.callswitch.bench.workload.Activity;
+import io.callswitch.bench.workload.ConsumerGroup;
 import io.callswitch.bench.workload.Fault;
 import io.callswitch.bench.workload.Flow;
 import io.callswitch.bench.workload.Phase;
@@ -68,6 +69,18 @@ public record TrafficPlan(
         return listOwnSites().contains(site) ? getSiteShare(site) / processesPerSite : 0;
     }
 
+    /** Returns whether each of several processes has its own queues, and so need not read the whole feed. */
+    public boolean dividesQueues() {
+        return workload.companies() > 0 && partition.count() > 1;
+    }
+
+    /** Returns the fraction of all sessions that the process {@code number} starts. */
+    double getPartitionShare(int number) {
+        var other = new TrafficPlan(
+                workload, scale, switchCount, durationSeconds, new Partition(number, partition.count()));
+        return other.listOwnSites().stream().mapToDouble(other::getOwnShare).sum();
+    }
+
     public static String formatQueue(int index) {
         return "queue-" + index;
     }
@@ -77,7 +90,12 @@ public record TrafficPlan(
     }
 
     public int getAgentCount() {
-        return (int) Math.max(1, Math.round(workload.agents() * scale));
+        return (int) Math.max(workload.companies() > 0 ? workload.queues() : 1, Math.round(workload.agents() * scale));
+    }
+
+    /** Returns the number of consumers in a group with the filter {@code company}, which follows the scale as agents do. */
+    public int getApplicationCount(ConsumerGroup group) {
+        return (int) Math.max(Math.min(1, group.count()), Math.round(group.count() * scale));
     }
 
     public int getLiveCallCount() {
@@ -112,8 +130,13 @@ public record TrafficPlan(
     }
 
     /** Returns an activity's starts per second, such that all activities and flows add up to the phase's event rate. */
-    double getActivityRate(Phase phase, Activity activity) {
-        double eventRate = phase.eventsPerSecond() * scale - getFlowEventRate(phase);
+    double getActivityRate(Phase phase, String activityName) {
+        return phase.activitiesPerSecond().getOrDefault(activityName, 0.0) * scale
+                + getWeightedRate(phase, getActivity(activityName));
+    }
+
+    private double getWeightedRate(Phase phase, Activity activity) {
+        double eventRate = phase.eventsPerSecond() * scale - getNamedEventRate(phase);
         double weightedEventCount = workload.activities().values().stream()
                 .mapToDouble(other -> other.weight() * Step.countEvents(other.steps()))
                 .sum();
@@ -134,15 +157,25 @@ public record TrafficPlan(
     }
 
     double getEventRate(Phase phase) {
-        return Math.max(phase.eventsPerSecond() * scale, getFlowEventRate(phase));
+        return Math.max(phase.eventsPerSecond() * scale, getNamedEventRate(phase));
     }
 
-    boolean hasSurge() {
+    public boolean hasSurge() {
         return workload.faults().stream().anyMatch(fault -> fault.type() == Fault.Type.SURGE);
     }
 
-    private double getFlowEventRate(Phase phase) {
-        return sumOverSessions(phase, flow -> Step.countEvents(flow.getAllSteps()));
+    /** Returns the events per second of the flows and activities whose rates the phase names. */
+    private double getNamedEventRate(Phase phase) {
+        return sumOverSessions(phase, flow -> Step.countEvents(flow.getAllSteps()))
+                + phase.activitiesPerSecond().entrySet().stream()
+                        .mapToDouble(rate -> rate.getValue()
+                                * scale
+                                * Step.countEvents(getActivity(rate.getKey()).steps()))
+                        .sum();
+    }
+
+    private Activity getActivity(String name) {
+        return Objects.requireNonNull(workload.activities().get(name));
     }
 
     double getConversationRate(Phase phase) {

@@ -17,6 +17,7 @@ final class Variables {
     private static final Map<String, String> NAMES_BY_TEMPLATE = new ConcurrentHashMap<>();
     private static final AtomicInteger NEXT_INDEX = new AtomicInteger();
 
+    private final int queueIndex;
     private RandomValues random;
     /** By {@link #getIndex}. */
     private @Nullable String[] values = new String[INDEXES_BY_NAME.size()];
@@ -25,6 +26,7 @@ final class Variables {
 
     Variables(RandomValues random) {
         this.random = random;
+        queueIndex = random.drawQueueIndex();
     }
 
     /** Continues on the thread that owns {@code newRandom}. */
@@ -83,8 +85,9 @@ final class Variables {
     private String drawSessionValue(String name) {
         return switch (name) {
             case "number" -> random.drawPhoneNumber();
-            case "agent_id", "other_agent_id" -> random.drawAgentId();
-            case "queue", "other_queue" -> random.drawQueue();
+            case "agent_id", "other_agent_id" -> random.drawAgentId(queueIndex);
+            case "queue" -> TrafficPlan.formatQueue(queueIndex);
+            case "other_queue" -> random.drawQueue();
             default -> throw new IllegalStateException("The variable " + name + " has no value");
         };
     }

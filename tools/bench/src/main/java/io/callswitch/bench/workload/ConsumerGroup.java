@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param gateway the node id to which all of them connect first; by default they are spread evenly
  * @param partitions the partitions of each consumer's subscription, each with its own stream
  * @param lagSeconds unless null, the group waits for the fault {@code connect_consumers}, and then starts this far behind
+ * @param ownApplications whether each consumer is an application with its own token and client
  * @param handler the work for each event, or null if there is none
  */
 public record ConsumerGroup(
@@ -35,6 +36,7 @@ public record ConsumerGroup(
         Integer partitions,
         Subscription.Order order,
         @Nullable Double lagSeconds,
+        boolean ownApplications,
         @Nullable Handler handler) {
     public static final int MAX_PARTITION_COUNT = 64;
 
@@ -61,6 +63,8 @@ public record ConsumerGroup(
         QUEUE,
         AGENT,
         TYPE,
+        /** One queue each. Every company has consumers in proportion to its size. */
+        COMPANY,
         /** {@code consumersPerValue} consumers for each agent, whatever the count. */
         EACH_AGENT
     }
@@ -102,6 +106,24 @@ public record ConsumerGroup(
         return filter == FilterKind.NONE && count > 0 && partitions == 1 && !isDelayed();
     }
 
+    /** Describes the one stream from which a process checks its own queues, if it does not read the whole feed. */
+    public static ConsumerGroup createReference(boolean compression) {
+        return new ConsumerGroup(
+                1,
+                FilterKind.QUEUE,
+                1,
+                List.of(StreamTransport.WEBSOCKET),
+                compression,
+                1_000,
+                /* ephemeral= */ false,
+                null,
+                1,
+                Subscription.Order.CAUSAL,
+                null,
+                /* ownApplications= */ false,
+                null);
+    }
+
     ConsumerGroup withSubscriptions(int subscriptionCount, int partitionCount) {
         return new ConsumerGroup(
                 subscriptionCount,
@@ -115,6 +137,7 @@ public record ConsumerGroup(
                 partitionCount,
                 order,
                 lagSeconds,
+                ownApplications,
                 handler);
     }
 }

@@ -48,7 +48,7 @@ public record Flow(List<Step> setup, List<Step> teardown, boolean crossNode, dou
         Set<String> defined = new TreeSet<>(BUILT_IN_VARIABLES);
         Step.checkVariables(key + ".setup", setup, defined);
         activities.forEach((name, activity) -> {
-            if (hasConversation() && activity.weight() > 0) {
+            if (hasConversation()) {
                 Step.checkVariables("activities." + name + " in " + key, activity.steps(), new TreeSet<>(defined));
             }
         });

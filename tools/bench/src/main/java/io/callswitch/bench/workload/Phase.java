@@ -4,17 +4,22 @@ import static io.callswitch.server.config.InvalidKeyException.checkKey;
 import static io.callswitch.server.config.InvalidKeyException.checkPresent;
 
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** A period of constant mean rates. Activities supply the part of {@code eventsPerSecond} that the flows do not. */
+/** A period of constant mean rates. The activities' weights divide the part of {@code eventsPerSecond} that the named rates leave. */
 public record Phase(
         double seconds,
         double eventsPerSecond,
         Map<String, Double> flowsPerSecond,
+        Map<String, Double> activitiesPerSecond,
         @Nullable Burst burst) {
     public Phase {
         checkKey(seconds > 0, "seconds", "must be positive");
         checkKey(eventsPerSecond >= 0, "events_per_second", "must not be negative");
+        activitiesPerSecond = Objects.requireNonNullElse(activitiesPerSecond, Map.of());
+        activitiesPerSecond.forEach(
+                (name, rate) -> checkKey(rate >= 0, "activities_per_second." + name, "must not be negative"));
         checkPresent(flowsPerSecond, "flows_per_second");
         flowsPerSecond.forEach((name, rate) -> checkKey(rate >= 0, "flows_per_second." + name, "must not be negative"));
     }

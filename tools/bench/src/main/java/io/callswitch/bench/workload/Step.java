@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param call the variable that holds the addressed call's id
  * @param with the request's fields, in which a string {@code $NAME} is replaced by that variable
  * @param save the variables to set, each from a path in the command's response
+ * @param assign the variables to set afterwards, each to a value like those of {@code with}
  * @param delayMs the mean delay after the previous step's scheduled time
  * @param extraEvents how many events the step causes besides its result event
  * @param otherSite whether another site runs the step, in the flow's {@code otherSiteFraction} of the sessions
@@ -25,6 +26,7 @@ public record Step(
         String call,
         Map<String, Object> with,
         Map<String, String> save,
+        Map<String, String> assign,
         double delayMs,
         int extraEvents,
         boolean otherSite) {
@@ -38,6 +40,7 @@ public record Step(
         call = Objects.requireNonNullElse(call, "$call");
         with = Objects.requireNonNullElse(with, Map.of());
         save = Objects.requireNonNullElse(save, Map.of());
+        assign = Objects.requireNonNullElse(assign, Map.of());
         checkKey((command == null) != (signal == null), "command", "a step needs either command or signal");
         checkKey(delayMs >= 0, "delay_ms", "must not be negative");
         checkKey(extraEvents >= 0, "extra_events", "must not be negative");
@@ -70,7 +73,9 @@ public record Step(
         for (int index = 0; index < steps.size(); index++) {
             Step step = steps.get(index);
             for (String name : findVariables(
-                            step.signal != null || step.createsCall() ? step.with : List.of(step.call, step.with))
+                            step.signal != null || step.createsCall()
+                                    ? List.of(step.with, step.assign)
+                                    : List.of(step.call, step.with, step.assign))
                     .toList()) {
                 checkKey(
                         defined.contains(name),
@@ -79,6 +84,7 @@ public record Step(
                                 .formatted(index + 1, step.getType(), name, defined));
             }
             defined.addAll(step.save.keySet());
+            defined.addAll(step.assign.keySet());
         }
     }
 

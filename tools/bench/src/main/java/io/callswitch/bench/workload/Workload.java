@@ -12,6 +12,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** A workload file at scale 1. {@code docs/operators/workloads.md} describes each key. */
 @JsonIgnoreProperties(Workloads.PARENT_KEY)
@@ -19,6 +22,7 @@ public record Workload(
         int liveCalls,
         int agents,
         int queues,
+        int companies,
         double fillSeconds,
         double warmUpSeconds,
         CommandTransport commandTransport,
@@ -44,6 +48,10 @@ public record Workload(
         checkRange(liveCalls, 0, 10_000_000, "live_calls");
         checkRange(agents, 1, 1_000_000, "agents");
         checkRange(queues, 1, 100_000, "queues");
+        checkKey(
+                companies == 0 || (companies > 0 && queues % companies == 0),
+                "companies",
+                "must be 0 or a divisor of queues, " + queues + ", but is " + companies);
         checkKey(fillSeconds > 0, "fill_seconds", "must be positive");
         checkKey(warmUpSeconds >= 0, "warm_up_seconds", "must not be negative");
         checkRange(serverCores, 0, 1024, "server_cores");
@@ -62,7 +70,9 @@ public record Workload(
                         flows.containsKey(name),
                         "phases",
                         "names the flow " + name + ", but the flows are " + flows.keySet())));
-        flows.forEach((name, flow) -> flow.checkVariables("flows." + name, activities));
+        Map<String, Activity> usedActivities = selectUsedActivities(activities, phases);
+        flows.forEach((name, flow) -> flow.checkVariables("flows." + name, usedActivities));
+        checkCompanies(companies, flows, usedActivities, consumers);
         for (Fault fault : faults) {
             checkKey(
                     fault.type() != Fault.Type.SURGE || flows.containsKey(fault.target()),
@@ -132,6 +142,7 @@ public record Workload(
                 liveCalls,
                 agents,
                 queues,
+                companies,
                 fillSeconds,
                 warmUpSeconds,
                 commandTransport,
@@ -183,6 +194,43 @@ public record Workload(
         return faults.stream()
                 .anyMatch(fault ->
                         fault.type().targetsConsumers() && fault.target().equals(groupName));
+    }
+
+    private static Map<String, Activity> selectUsedActivities(Map<String, Activity> activities, List<Phase> phases) {
+        Set<String> namedActivities = phases.stream()
+                .flatMap(phase -> phase.activitiesPerSecond().keySet().stream())
+                .collect(Collectors.toSet());
+        namedActivities.forEach(name -> checkKey(
+                activities.containsKey(name),
+                "phases",
+                "names the activity " + name + ", but the activities are " + activities.keySet()));
+        Map<String, Activity> used = new LinkedHashMap<>(activities);
+        used.entrySet().removeIf(entry -> entry.getValue().weight() == 0 && !namedActivities.contains(entry.getKey()));
+        return used;
+    }
+
+    /** A call's queue tells its company, and the generator that checks it. */
+    private static void checkCompanies(
+            int companyCount,
+            Map<String, Flow> flows,
+            Map<String, Activity> activities,
+            Map<String, ConsumerGroup> groups) {
+        checkKey(
+                companyCount > 0
+                        || groups.values().stream()
+                                .noneMatch(group -> group.filter() == ConsumerGroup.FilterKind.COMPANY),
+                "consumers",
+                "the filter company needs the key companies");
+        Stream.concat(
+                        flows.values().stream().flatMap(flow -> flow.getAllSteps().stream()),
+                        activities.values().stream().flatMap(activity -> activity.steps().stream()))
+                .filter(step ->
+                        companyCount > 0 && (step.createsCall() || step.with().containsKey("queue")))
+                .forEach(step -> checkKey(
+                        "$queue".equals(step.with().get("queue")),
+                        "companies",
+                        "needs every call to stay in the queue $queue, but a step " + step.getType() + " has "
+                                + step.with()));
     }
 
     private static void checkShape(double value, String key) {

@@ -29,6 +29,7 @@ public final class Workloads {
             "short-lag",
             "partition-catch-up",
             "slow-handler",
+            "outsourcer",
             "broadcast",
             "cluster-crash",
             "gray-failure",

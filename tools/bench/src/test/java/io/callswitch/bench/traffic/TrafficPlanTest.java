@@ -95,9 +95,9 @@ class TrafficPlanTest {
                         .mapToDouble(name -> plan.getFlowRate(phase, name)
                                 * count.applyAsInt(plan.getFlow(name).getAllSteps()))
                         .sum()
-                + plan.workload().activities().values().stream()
-                        .mapToDouble(
-                                activity -> plan.getActivityRate(phase, activity) * count.applyAsInt(activity.steps()))
+                + plan.workload().activities().entrySet().stream()
+                        .mapToDouble(activity -> plan.getActivityRate(phase, activity.getKey())
+                                * count.applyAsInt(activity.getValue().steps()))
                         .sum();
     }
 }

@@ -91,6 +91,10 @@ class WorkloadsTest {
             {extends: three-sites, faults: [{type: cut_site, target: east, other_site: east}]} | other_site: must be
             {extends: three-sites, faults: [{type: kill_site, target: east, direction: inbound}]} | direction: does not apply
             {extends: three-sites, flows: {busy: {other_site_fraction: 1}}} | needs a step of the teardown
+            {extends: outsourcer, companies: 7} | companies: must be 0 or a divisor
+            {extends: outsourcer, companies: 40, flows: {a: {setup: [{command: originate}]}}} | to stay in the queue $queue
+            {extends: steady, consumers: {a: {filter: company}}} | needs the key companies
+            {extends: steady, phases: [{seconds: 1, flows_per_second: {}, activities_per_second: {typo: 1}}]} | names the activity typo
             {extends: custom.yaml} | extends itself
             {agents: 5} | phases: is required
             """)
