@@ -9,7 +9,8 @@ import java.net.ServerSocket;
 /** Loopback ports for one real-process test. Holding the unused base port keeps concurrent tests in other ranges. */
 public final class PortRange implements AutoCloseable {
     /** Below the ephemeral ports, which start at 16,384 on some systems. */
-    private static final int FIRST_BASE_PORT = 12_000;
+    private static final int FIRST_BASE_PORT =
+            Integer.parseInt(System.getenv().getOrDefault("CALLSWITCH_TEST_BASE_PORT", "12000"));
 
     private static final int PORT_COUNT = 100;
 
