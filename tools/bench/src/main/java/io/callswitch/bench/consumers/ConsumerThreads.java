@@ -26,7 +26,7 @@ final class ConsumerThreads implements AutoCloseable {
     private final TrafficPlan plan;
     private final List<ConsumerThread> threads = new ArrayList<>();
     private final Map<Pool, List<ConsumerThread>> threadsByPool = new HashMap<>();
-    private final Map<StreamSpecification, Placement> placements = new IdentityHashMap<>();
+    private final IdentityHashMap<StreamSpecification, Placement> placements = new IdentityHashMap<>();
 
     record ConsumerThread(EventLoopScheduler scheduler, CallswitchClient client, DeliveryStatistics statistics) {}
 
