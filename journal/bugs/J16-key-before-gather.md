@@ -10,3 +10,5 @@
   (`ignoresKeyBeforePlainGatherOnceManualClockIsVerified`). If that clock then steps back, the gather misses the keys that are typed within the step, less 1 s, of its start.
 - **Open:** No fix is possible before the leg's first prompt signal with `occurred_at`. A key that is 2 s late equals, in its bytes and its time of receipt, the first key of a clock that is 2 s slow, which must count (cluster-1).
   `PrivacyTest.ignoresKeyOfManualTrunkThatPrecedesPlainGather` is an expected failure.
+
+Release 0.4.0 fixes what remained: see [signal-order](../decisions/signal-order.md).

@@ -8,3 +8,5 @@
 - **Test:** `BillingScenariosTest.keepsDelayedAnswerThatPrecedesCommandOrTimerByLessThanOneSecond`, `LateSignalTest.estimatesBillIfSignalPrecedesRetainedHolds`.
 - **No fix is possible for a posted signal.** A hangup at 30 s from a clock 10 s slow, and a hangup at 20 s that its client could not deliver for 10 s, are the same bytes at the same time. The second must be billed 20 s. A client that distrusts its clock can omit `occurred_at`, which weakens masking (records-5).
 - **Expected failure** for that case: `ShardKnownIssuesTest.billsTrueDurationAfterTrunkClockMovesBack`.
+
+Since [signal-order](../decisions/signal-order.md), what remains is a limit that [the guarantees](../../docs/applications/guarantees.md#8-each-signal-once-one-hangup-a-leg) state.

@@ -12,3 +12,5 @@
   or if it has no cluster time and either has no `occurred_at` or its leg was ever masked. A timeout overtakes a peer's hangup that is over 3.5 s late.
 - **Test:** `GatherDeadlineTest` and `BillingScenariosTest.ordersGatherAfterDelayedSignalOfPeer`. The reference model fired all gathers before all ring timers, and now uses their deadlines.
   The limit has the expected failures `finishesSensitiveGatherByEarlierRingTimeout` and `ignoresKeyAfterDelayedHangupOfPeer`.
+
+Since [signal-order](../decisions/signal-order.md), what remains is a limit that [the guarantees](../../docs/applications/guarantees.md#8-each-signal-once-one-hangup-a-leg) state.

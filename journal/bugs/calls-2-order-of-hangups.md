@@ -8,3 +8,5 @@
 - **Test:** `DelayedCallsTest`, `LateSignalTest.releasesLastPartyAtLaterDeparture`.
 - **Second fix:** that bill is now an estimate. Its exact end is still in the unreachable trunk when the event is due (`BillingScenariosTest.estimatesBillOfLegThatUndeliveredHangupMayRelease`).
 - **Open:** the estimate is never corrected (`LateSignalTest.endsDialedLegAtUndeliveredHangupOfCaller`, an expected failure).
+
+Release 0.4.0 fixes what remained: see [signal-order](../decisions/signal-order.md).

@@ -9,3 +9,5 @@
 - **Test:** `ShardKnownIssuesTest.keepsHoldCommandAfterDelayedPostedUnhold` and `LateSignalTest.keepsUnholdCommandAfterDelayedHoldOfVerifiedClock`
 - **Open:** No fix is possible if every dated signal of the leg is equally late. The switch then receives the same bytes at the same times as from a prompt client with a slow clock,
   whose signals must apply (changes-1). The bill is marked. `keepsUnholdCommandAfterDelayedHoldOfUnverifiedClock` is the expected failure.
+
+Release 0.4.0 fixes what remained: see [signal-order](../decisions/signal-order.md).

@@ -10,3 +10,5 @@
   It also showed a leak: with a wrong clock and a cut, a `#` from before a sensitive gather ended its masking.
 - **Open:** With only `occurred_at`, a sensitive gather ignores leading keys that are dated before its start: by up to 1 s on a trunk of 0.2.0, and by any amount on the `manual` trunk.
   Such a key equals a delayed earlier one in every field, and counting that would end the masking too soon.
+
+Release 0.4.0 fixes what remained: see [signal-order](../decisions/signal-order.md).

@@ -11,3 +11,5 @@
   Masking by signal number was rejected: during a cut it would also mask every key after `stop_gather`. The cost is 9 bytes a signal. `MaskingScenariosTest.masksExactlyTheInputBeforeStopGather` shows it.
 - **Open:** A signal of the `manual` trunk, or of a trunk of 0.2.0, has only `occurred_at`. If the clock is 6 s ahead and the delay is 6 s, the switch receives the same bytes at the same time as
   for a prompt key of a correct clock, which it must not mask. The expected failure `PrivacyTest.masksDelayedKeyOfFastClockThatNoSignalHasRevealed` shows that case.
+
+Release 0.4.0 fixes what remained: see [signal-order](../decisions/signal-order.md).

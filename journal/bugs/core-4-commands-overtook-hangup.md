@@ -8,3 +8,5 @@
 - **Test:** `BillingScenariosTest.appliesDelayedHangupBeforeCommandThatClosesStayOrRecording`.
 - **Second fix:** a stay or recording that closes without a party's signals has `estimated: true` (`estimatesStayAndRecordingThatCloseWithoutTrunk`).
 - **Open:** the estimate is never corrected (`LateSignalTest.endsRecordingAtUndeliveredHangup`, an expected failure).
+
+Since [signal-order](../decisions/signal-order.md), what remains is a limit that [the guarantees](../../docs/applications/guarantees.md#8-each-signal-once-one-hangup-a-leg) state.

@@ -7,3 +7,5 @@
 - **Cost:** On the trunk `manual`, a slow clock can make an answer just before the hangup look late.
 - **Test:** `LateSignalTest.ignoresAnswersAfterDelayedHangupForRelease` and `keepsAnsweredAgentsAfterClockOfOwnerMovesBack`. The reference model has the wider rule too.
 - **Open:** If a third party answered late and left before the hangup arrives, the others stay. The state keeps its departure but not its answer, and storing that was not tried. `releasesLateAnswersAfterThirdAgentHasLeft` is the expected failure.
+
+Release 0.4.0 fixes what remained: see [signal-order](../decisions/signal-order.md).

@@ -12,3 +12,5 @@
   A delay of `stop_gather` would not cover retries later than the 3.5 s that a command can wait.
 - **Open:** A key that a client or gateway delays while the owner is healthy gives the owner the same bytes at the same time as a prompt key, which it must not mask.
   The expected failure `UntimedSignalTest.masksKeyWhoseDelayTheOwnerCannotObserve` shows that case. A retry beyond the bounds above is not masked either.
+
+Release 0.4.0 fixes what remained: see [signal-order](../decisions/signal-order.md).

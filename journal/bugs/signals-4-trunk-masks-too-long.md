@@ -7,3 +7,5 @@
 - **Cost:** One round trip for each such key. Needs format 3 and a trunk of 0.3.0.
 - **Open:** Since [clocks-2](clocks-2-withheld-keys-saved-in-clear.md), a key outside a plain gather stays `X`, so the second test is an expected failure.
 - **Test:** `MaskingScenariosTest.transmitsOnlyTheDigitsThatFollowMasking`, `BillingScenariosTest.savesKeyThatFollowsTerminatorDuringCut`
+
+Since [signal-order](../decisions/signal-order.md), what remains is a limit that [the guarantees](../../docs/applications/guarantees.md#8-each-signal-once-one-hangup-a-leg) state.

@@ -9,3 +9,5 @@
 - **Test:** `UntimedSignalTest.collectsKeysAfterMaskingThatFollowsHandoff` and `closesBacklogDespiteContinuousSpeech`
 - **Open:** A masking that spans the handoff, or follows an outage, still has the cost of records-5. The new owner does not know whether the previous one had an outage,
   and passing that on was not tried. `collectsKeysAfterMaskingThatSpansHandoff` is the expected failure.
+
+Release 0.4.0 fixes what remained: see [signal-order](../decisions/signal-order.md).

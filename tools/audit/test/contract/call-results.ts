@@ -56,7 +56,8 @@ export function registerCallResultTests(api: Application): void {
     });
     for (const [index, digit] of digits.entries()) {
       if (index === 8) await api.waitForJournal(call.call_id, "gather.finished");
-      await api.sendSignal(call, index + 2, "dtmf", { digit });
+      const { sequence } = await api.readCall(call.call_id);
+      await api.sendSignal(call, index + 2, "dtmf", { digit, sequence });
     }
     await api.runCommand(call.call_id, { type: "hangup" });
     const journal = await api.waitForJournal(call.call_id, "call.ended");

@@ -74,7 +74,8 @@ export class Lineage {
     journal.events.push(...page.events);
     journal.predecessorIds.push(...page.events.flatMap(getPredecessorIds));
     journal.successorIds = page.successors;
-    journal.closed = page.successors.length > 0 || journal.events.at(-1)?.type === "call.ended";
+    const lastType = journal.events.at(-1)?.type;
+    journal.closed = page.successors.length > 0 || lastType === "call.ended" || lastType === "bill.corrected";
     [...journal.predecessorIds, ...journal.successorIds].forEach((callId) => this.#addCall(callId));
     journal.complete = !page.has_more;
     return page.has_more;
@@ -99,6 +100,7 @@ export class Lineage {
 
 /** @param {CallEvent} event */
 function getPredecessorIds(event) {
+  if (event.type === "bill.corrected") return [event.data.source_call_id];
   if (event.type === "call.joined") return event.data.sources.map((source) => source.call_id);
   return event.type === "call.created" && event.data.source_call_id ? [event.data.source_call_id] : [];
 }

@@ -239,12 +239,15 @@ CreateCallResult:
     sequence: {$ref: '#/components/schemas/Sequence'}
     leg_id: {$ref: '#/components/schemas/Name'}
 SignalFields:
-  description: Each leg's `signal_sequence` starts at 1 and has no gap.
+  description: >-
+    Each leg's `signal_sequence` starts at 1 and has no gap. `sequence` is the latest event of the addressed call that the phone had received when
+    the signal began. On a leg that has ever been masked, keys and speech without it are saved as `X`.
   type: object
   required: [leg_id, signal_sequence]
   properties:
     leg_id: {$ref: '#/components/schemas/Name'}
     signal_sequence: {$ref: '#/components/schemas/Sequence'}
+    sequence: {$ref: '#/components/schemas/Sequence'}
     occurred_at: {$ref: '#/components/schemas/Time'}
     user_data: {type: string}
 LegSignal:

@@ -240,7 +240,7 @@ LegHangupData:
         hold_ms: {$ref: '#/components/schemas/Count'}
         estimated:
           type: boolean
-          description: True if `ended_at` is only the time at which the leg was last known to be live, if another party's undelivered hangup may have released it earlier, or if `hold_ms` is inexact.
+          description: True if an undelivered signal may have changed a figure. A `bill.corrected` can then replace the record.
 LegHangupEvent:
   allOf:
     - $ref: '#/components/schemas/EventFields'
@@ -250,6 +250,24 @@ LegHangupEvent:
         type: {type: string, const: leg.hangup}
         leg_id: {$ref: '#/components/schemas/Name'}
         data: {$ref: '#/components/schemas/LegHangupData'}
+BillCorrectedData:
+  description: The exact billing record, which replaces the estimate in a `leg.hangup` of the call `source_call_id`.
+  allOf:
+    - $ref: '#/components/schemas/LegHangupData'
+    - type: object
+      required: [source_call_id]
+      properties:
+        source_call_id: {$ref: '#/components/schemas/Name'}
+BillCorrectedEvent:
+  description: The only event of its `call_id`. A leg has at most one, after its `leg.hangup`.
+  allOf:
+    - $ref: '#/components/schemas/EventFields'
+    - type: object
+      required: [type, leg_id, data]
+      properties:
+        type: {type: string, const: bill.corrected}
+        leg_id: {$ref: '#/components/schemas/Name'}
+        data: {$ref: '#/components/schemas/BillCorrectedData'}
 PlaybackStartedData:
   allOf:
     - $ref: '#/components/schemas/EventData'
@@ -326,12 +344,14 @@ DtmfSentEvent:
         leg_id: {$ref: '#/components/schemas/Name'}
         data: {$ref: '#/components/schemas/DtmfSentData'}
 DtmfReceivedData:
+  description: '`digit` is `X` if it is masked. `gather_id` names the gather that the key counts toward.'
   allOf:
     - $ref: '#/components/schemas/EventData'
     - type: object
       required: [digit]
       properties:
         digit: {type: string, pattern: '^[0-9*#A-DX]$'}
+        gather_id: {$ref: '#/components/schemas/Name'}
 DtmfReceivedEvent:
   allOf:
     - $ref: '#/components/schemas/EventFields'
@@ -425,6 +445,7 @@ CallEvent:
     - $ref: '#/components/schemas/RoleChangedEvent'
     - $ref: '#/components/schemas/CallResynchronizedEvent'
     - $ref: '#/components/schemas/LegHangupEvent'
+    - $ref: '#/components/schemas/BillCorrectedEvent'
     - $ref: '#/components/schemas/PlaybackStartedEvent'
     - $ref: '#/components/schemas/PlaybackFinishedEvent'
     - $ref: '#/components/schemas/GatherStartedEvent'

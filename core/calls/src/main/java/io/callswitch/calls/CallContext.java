@@ -7,26 +7,13 @@ public interface CallContext {
     /** Returns the time since the Unix epoch, for event times and deadlines. */
     long getNowMicros();
 
-    /** Returns the time through which the owner has every billed signal of {@code leg}. By default, none is ever delayed. */
-    default long getLastLiveMicros(WireLeg leg) {
+    /** Returns the time through which the owner has every signal of {@code leg}. By default, none is ever delayed. */
+    default long getWatermarkMicros(WireLeg leg) {
         return getNowMicros();
     }
 
-    /** Returns whether {@code leg} may have an unapplied signal of any type that occurred before {@code timeMicros}. */
+    /** Returns whether {@code leg} may have an unapplied signal that occurred before {@code timeMicros}. */
     default boolean mayLackSignals(WireLeg leg, long timeMicros) {
-        return false;
-    }
-
-    /**
-     * Returns whether a command at {@code commandMicros} may have run before the arrival of a signal of {@code leg} that is dated
-     * {@code signalMicros}. Otherwise only the trunk's clock suggests that order.
-     */
-    default boolean mayHaveOvertaken(WireLeg leg, long signalMicros, long commandMicros) {
-        return false;
-    }
-
-    /** Returns whether the current signal of {@code leg}, which has no {@code occurred_at}, may be a retry from before {@code timeMicros}. */
-    default boolean mayHaveBeenPostedBefore(WireLeg leg, long timeMicros) {
         return false;
     }
 
@@ -43,6 +30,11 @@ public interface CallContext {
     /** Returns whether the next signal of {@code leg} is a hangup before {@code timeMicros} that has arrived and waits. */
     default boolean hasPendingHangup(WireLeg leg, long timeMicros) {
         return false;
+    }
+
+    /** Returns whether events and states may have the fields of format 4. */
+    default boolean canWriteFormat4() {
+        return true;
     }
 
     long getEpoch();

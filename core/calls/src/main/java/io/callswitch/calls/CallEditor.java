@@ -8,13 +8,16 @@ import io.callswitch.calls.encoding.LegPatch;
 import io.callswitch.calls.hangup.EndTime;
 import io.callswitch.protocol.proto.Command;
 import io.callswitch.protocol.proto.CommandResult;
+import io.callswitch.protocol.proto.Event;
 import io.callswitch.protocol.proto.Event.Reason;
+import io.callswitch.protocol.proto.EventType;
 import io.callswitch.protocol.proto.QueueStay;
 import io.callswitch.protocol.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Appends one action's events to one call. The state changes only through {@link CallReducer}. */
@@ -27,7 +30,9 @@ public final class CallEditor {
     private final List<WireEvent> events = new ArrayList<>(1);
     private final WireCall initialCall;
     private WireCall call;
-    private long partiesLiveMicros;
+    private long partiesWatermarkMicros;
+    private long overtakenHangupMicros = Long.MAX_VALUE;
+    private boolean endsLostLegs;
     private @Nullable EndTime releaseCause;
     private @Nullable EndTime stayEnd;
     /** Never shrinks, so an agent who leaves receives the rest of the action, including {@code call.ended}. */
@@ -49,12 +54,33 @@ public final class CallEditor {
         return transition.getNowMicros();
     }
 
-    public boolean mayLackSignals(WireLeg leg, long timeMicros) {
-        return transition.mayLackSignals(leg, timeMicros);
+    public boolean canWriteFormat4() {
+        return transition.canWriteFormat4();
     }
 
-    public boolean mayHaveDelayedSignal(WireLeg leg, long signalMicros) {
-        return transition.mayHaveDelayedSignal(leg, signalMicros);
+    WireCall getInitialCall() {
+        return initialCall;
+    }
+
+    Stream<Event> streamHangups() {
+        return events.stream()
+                .filter(event -> event.getType() == EventType.LEG_HANGUP)
+                .map(WireEvent::decodeEvent);
+    }
+
+    /** Lets the estimated bill of {@code leg}, which has {@code end}, be corrected, unless no missing signal could make it exact. */
+    public void recordEstimate(WireLeg leg, EndTime end) {
+        EndTime cause = getReleaseCause();
+        if (endsLostLegs) {
+            transition.obtainEstimate().addBill(leg.getLegId(), getNowMicros());
+        } else if (!cause.estimated() && overtakenHangupMicros == Long.MAX_VALUE) {
+            transition.obtainEstimate().addBill(leg.getLegId(), end.estimated() ? cause.micros() : end.micros());
+        }
+    }
+
+    /** Marks an action that releases lost legs and their peers now, although its cause is estimated to be earlier. */
+    void markEndsLostLegs() {
+        endsLostLegs = true;
     }
 
     public boolean hasPendingHangup(WireLeg leg, long timeMicros) {
@@ -67,7 +93,7 @@ public final class CallEditor {
 
     /** Returns whether a figure through {@code timeMicros} is an estimate, because a party may have answered or hung up before it. */
     public boolean isEstimatedThrough(long timeMicros) {
-        return isUnconfirmedThrough(getPartiesLiveMicros(), timeMicros);
+        return isUnconfirmedThrough(getPartiesWatermarkMicros(), timeMicros);
     }
 
     /** Returns whether a party that was last known to be live at {@code liveMicros} makes a figure through {@code timeMicros} an estimate. */
@@ -76,16 +102,21 @@ public final class CallEditor {
     }
 
     /** Returns the time after which the figures of this action are estimates. */
-    public long getPartiesLiveMicros() {
-        if (partiesLiveMicros == 0) {
-            partiesLiveMicros = transition.getPartiesLiveMicros(initialCall);
+    public long getPartiesWatermarkMicros() {
+        if (partiesWatermarkMicros == 0) {
+            partiesWatermarkMicros = transition.getPartiesWatermarkMicros(initialCall);
         }
-        return partiesLiveMicros;
+        return Math.min(partiesWatermarkMicros, overtakenHangupMicros);
+    }
+
+    /** Makes the figures beyond {@code timeMicros} estimates, until the next call. {@link Long#MAX_VALUE} affects none. */
+    public void setOvertakenHangup(long timeMicros) {
+        overtakenHangupMicros = timeMicros;
     }
 
     /** Makes the following figures of this action estimates if they extend beyond {@code liveMicros}. */
-    public void limitPartiesLiveMicros(long liveMicros) {
-        partiesLiveMicros = Math.min(getPartiesLiveMicros(), liveMicros);
+    public void limitPartiesWatermarkMicros(long liveMicros) {
+        partiesWatermarkMicros = Math.min(getPartiesWatermarkMicros(), liveMicros);
     }
 
     /** Returns whether the end of a recording or wait at {@code endMicros}, or now if that is 0, is an estimate. */
@@ -161,12 +192,6 @@ public final class CallEditor {
     public void markHoldsIncomplete(String legId) {
         WireLeg leg = Calls.requireLeg(call, legId);
         skipSignal(leg, leg.getLastSignalSequence(), LegPatch::markHoldsIncomplete);
-    }
-
-    /** Makes an early time in a later signal of {@code legId} count as a delay. No read shows that, so no event describes it. */
-    public void markClockVerified(String legId) {
-        WireLeg leg = Calls.requireLeg(call, legId);
-        skipSignal(leg, leg.getLastSignalSequence(), LegPatch::markClockVerified);
     }
 
     /** {@code stay} may differ from the call's only in fields that no read shows, because no event describes the change. */

@@ -173,31 +173,33 @@ public final class CallEngine {
      * isLost}, the transition has no event.
      */
     public static Transition endLostLegs(
-            WireCall call, Predicate<WireLeg> isLost, ToLongFunction<WireLeg> getLastLiveMicros, CallContext context) {
+            WireCall call, Predicate<WireLeg> isLost, ToLongFunction<WireLeg> getWatermarkMicros, CallContext context) {
         var transition = new TransitionBuilder(context);
-        releaseLostLegs(transition.editCall(call), isLost, getLastLiveMicros, Reason.TRUNK_LOST);
+        CallEditor editor = transition.editCall(call);
+        editor.markEndsLostLegs();
+        releaseLostLegs(editor, isLost, getWatermarkMicros, Reason.TRUNK_LOST);
         return transition.build();
     }
 
     /** Ends a call that cannot continue, because a recovery has lost some of its entries. */
     public static Transition endAfterDataLoss(
-            WireCall call, ToLongFunction<WireLeg> getLastLiveMicros, CallContext context) {
+            WireCall call, ToLongFunction<WireLeg> getWatermarkMicros, CallContext context) {
         var transition = new TransitionBuilder(context);
         CallEditor editor = transition.editCall(call);
         if (call.getLegs().isEmpty()) {
             Hangups.completeHangup(editor, List.of(), Reason.DATA_LOSS);
         } else {
-            releaseLostLegs(editor, _ -> true, getLastLiveMicros, Reason.DATA_LOSS);
+            releaseLostLegs(editor, _ -> true, getWatermarkMicros, Reason.DATA_LOSS);
         }
         return transition.build();
     }
 
     /** Like {@link #endAfterDataLoss}, but hangs up only the legs that match {@code isLost}, and leaves the call open. */
     public static Transition endLegsAfterDataLoss(
-            WireCall call, Predicate<WireLeg> isLost, ToLongFunction<WireLeg> getLastLiveMicros, CallContext context) {
+            WireCall call, Predicate<WireLeg> isLost, ToLongFunction<WireLeg> getWatermarkMicros, CallContext context) {
         var transition = new TransitionBuilder(context);
         CallEditor editor = transition.editCall(call);
-        estimateReleaseTime(editor, isLost, getLastLiveMicros);
+        estimateReleaseTime(editor, isLost, getWatermarkMicros);
         for (WireLeg leg : Calls.filterLegs(call.getLegs(), isLost)) {
             Hangups.releaseLeg(editor, leg, HangupCause.NETWORK_OUT_OF_ORDER, Reason.DATA_LOSS);
         }
@@ -205,16 +207,16 @@ public final class CallEngine {
     }
 
     private static void releaseLostLegs(
-            CallEditor editor, Predicate<WireLeg> isLost, ToLongFunction<WireLeg> getLastLiveMicros, Reason reason) {
-        estimateReleaseTime(editor, isLost, getLastLiveMicros);
+            CallEditor editor, Predicate<WireLeg> isLost, ToLongFunction<WireLeg> getWatermarkMicros, Reason reason) {
+        estimateReleaseTime(editor, isLost, getWatermarkMicros);
         Hangups.releaseLegs(editor, isLost, HangupCause.NETWORK_OUT_OF_ORDER, reason);
     }
 
     private static void estimateReleaseTime(
-            CallEditor editor, Predicate<WireLeg> isLost, ToLongFunction<WireLeg> getLastLiveMicros) {
+            CallEditor editor, Predicate<WireLeg> isLost, ToLongFunction<WireLeg> getWatermarkMicros) {
         editor.getCall().getLegs().stream()
                 .filter(isLost)
-                .mapToLong(leg -> Math.max(getLastLiveMicros.applyAsLong(leg), leg.getLastActivityMicros()))
+                .mapToLong(leg -> Math.max(getWatermarkMicros.applyAsLong(leg), leg.getLastActivityMicros()))
                 .max()
                 .ifPresent(
                         micros -> editor.setReleaseCause(new EndTime(Math.min(micros, editor.getNowMicros()), true)));

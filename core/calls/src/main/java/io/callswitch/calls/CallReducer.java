@@ -1,15 +1,15 @@
 package io.callswitch.calls;
 
-import io.callswitch.calls.command.Digits;
+import io.callswitch.calls.correction.BillCorrections;
 import io.callswitch.calls.encoding.CallPatch;
 import io.callswitch.calls.encoding.CallWriter;
 import io.callswitch.calls.encoding.LegPatch;
+import io.callswitch.calls.legacy.TimedInput;
 import io.callswitch.calls.signal.ReleasedLegs;
 import io.callswitch.calls.signal.SignalResult;
 import io.callswitch.calls.signal.SignalTime;
 import io.callswitch.protocol.proto.CallState;
 import io.callswitch.protocol.proto.Event;
-import io.callswitch.protocol.proto.Event.Reason;
 import io.callswitch.protocol.proto.EventType;
 import io.callswitch.protocol.proto.Gather;
 import io.callswitch.protocol.proto.Leg;
@@ -56,7 +56,9 @@ public final class CallReducer {
                             + (call == null ? "" : " in status " + call.getStatus()));
         }
         if (call == null) {
-            return event.getInitialState();
+            return event.getType() == EventType.BILL_CORRECTED
+                    ? WireCall.encodeState(BillCorrections.describeJournal(event.decodeEvent()))
+                    : event.getInitialState();
         }
         if (event.getType() == EventType.CALL_ENDED || event.getType() == EventType.CALL_SPLIT) {
             return CallWriter.encodeClosedCall(call, event.getSequence(), event.getTimeMicros(), event.getTargets());
@@ -200,14 +202,14 @@ public final class CallReducer {
             case GATHER_STARTED -> changes.setGather(event);
             case GATHER_FINISHED -> {
                 changes.clearGather();
-                recordUnmasking(event, changes);
+                TimedInput.recordUnmasking(event, changes);
                 if (event.getGather().getMaskingContinues()) {
                     changes.setMasking(event);
                 }
             }
             case MASKING_STOPPED -> {
                 changes.clearMasking();
-                recordUnmasking(event, changes);
+                TimedInput.recordUnmasking(event, changes);
             }
             case DTMF_RECEIVED -> collectDigit(leg, event, changes);
             case DTMF_SENT -> appendSentDigits(leg, event.getText(), changes);
@@ -217,9 +219,13 @@ public final class CallReducer {
         if (signalTime != null) {
             changes.setSignalTime(signalTime);
         }
-        if (signalSequence != 0
-                && Digits.revealsUnreliableClock(leg, event.getOccurredAtMicros(), event.getTimeMicros())) {
-            changes.markClockUnreliable();
+        if (signalSequence != 0) {
+            TimedInput.recordClockError(leg, event, changes);
+        }
+        if (endsMasking(event)) {
+            changes.setUnmaskedVersion(call.getDirectiveVersion() + 1);
+        } else if (event.recordsHoldVersion()) {
+            changes.setHoldCommandVersion(call.getDirectiveVersion() + 1);
         }
         changes.finishLeg();
     }
@@ -231,26 +237,29 @@ public final class CallReducer {
         };
     }
 
-    private static void recordUnmasking(WireEvent event, LegPatch changes) {
+    private static boolean endsMasking(WireEvent event) {
+        if (event.getType() != EventType.GATHER_FINISHED && event.getType() != EventType.MASKING_STOPPED) {
+            return false;
+        }
         Gather gather = event.getGather();
-        if (gather.getSensitive() && gather.getStartedAtMicros() != 0) {
-            changes.setMaskingEndedAtMicros(
-                    gather.getLastKeyMicros() != 0 ? gather.getLastKeyMicros() : event.getTimeMicros());
-        }
-        if (gather.getSensitive() && event.hasReason(Reason.STOPPED)) {
-            changes.setUnmaskedAtMicros(event.getTimeMicros());
-        }
+        return gather.getSensitive()
+                && gather.getStartVersion() != 0
+                && (event.getType() == EventType.MASKING_STOPPED || !gather.getMaskingContinues());
     }
 
     private static void collectDigit(WireLeg leg, WireEvent event, LegPatch changes) {
         String digit = event.getText();
         Gather gather = leg.getCountingGather();
-        if (Digits.isCounted(leg, event.getInputTime()) && !digit.equals(gather.getTerminator())) {
+        TimedInput timed = TimedInput.ofEvent(event);
+        boolean counted = gather.getStartVersion() == 0
+                ? (leg.hasGather() || leg.hasMasking()) && timed.isCounted(leg)
+                : event.hasGatherId();
+        if (counted && !digit.equals(gather.getTerminator())) {
             Gather.Builder updated = gather.toBuilder().setDigits(gather.getDigits() + digit);
             if (gather.getInterDigitTimeoutMs() != 0) {
                 long timeoutMicros = TimeUnit.MILLISECONDS.toMicros(gather.getInterDigitTimeoutMs());
                 updated.setDigitDeadlineMicros(event.getTimeMicros() + timeoutMicros)
-                        .setTypingDeadlineMicros(event.getInputTime().resolveMicros(leg) + timeoutMicros);
+                        .setTypingDeadlineMicros(timed.resolveMicros(leg) + timeoutMicros);
             }
             changes.setCountingGather(updated.build());
         }

@@ -94,11 +94,6 @@ public final class Directives {
 
     private static void collectLegChange(WireCall call, WireEvent event, List<LegDirective> directives) {
         switch (event.getType()) {
-            case GATHER_STARTED, GATHER_FINISHED -> {
-                if (event.getGather().getSensitive()) {
-                    collectOne(call, event.getLegId(), directives);
-                }
-            }
             case LEG_CREATED,
                     LEG_ANSWERED,
                     LEG_HELD,
@@ -109,6 +104,8 @@ public final class Directives {
                     DTMF_SENT,
                     PLAYBACK_STARTED,
                     PLAYBACK_FINISHED,
+                    GATHER_STARTED,
+                    GATHER_FINISHED,
                     MASKING_STOPPED -> collectOne(call, event.getLegId(), directives);
             case LEG_HANGUP -> collectRelease(call, event, directives);
             default -> {}

@@ -1,14 +1,19 @@
 package io.callswitch.calls;
 
 import com.google.protobuf.ByteString;
+import io.callswitch.calls.correction.EstimateBuilder;
 import io.callswitch.calls.encoding.EventDraft;
 import io.callswitch.calls.hangup.EndTime;
 import io.callswitch.calls.legacy.LegacyCalls;
+import io.callswitch.protocol.Trunks;
 import io.callswitch.protocol.proto.CommandResult;
+import io.callswitch.protocol.proto.Estimate;
 import io.callswitch.protocol.proto.Event.Reason;
 import io.callswitch.protocol.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Collects the events, calls and result of one action. */
@@ -18,6 +23,8 @@ public final class TransitionBuilder {
     private final CallContext context;
     private final List<CallEditor> editors = new ArrayList<>(1);
     private final List<WireLeg> unconfirmedLegs = new ArrayList<>(0);
+    private List<WireCall> joinSources = List.of();
+    private @Nullable EstimateBuilder estimate;
     private @Nullable WireWriter eventBlock;
     private int eventCount;
     private String signalingLegId = "";
@@ -31,12 +38,8 @@ public final class TransitionBuilder {
         return context.getNowMicros();
     }
 
-    boolean mayLackSignals(WireLeg leg, long timeMicros) {
-        return context.mayLackSignals(leg, timeMicros);
-    }
-
-    boolean mayHaveDelayedSignal(WireLeg leg, long signalMicros) {
-        return context.mayHaveOvertaken(leg, signalMicros, context.getNowMicros());
+    boolean canWriteFormat4() {
+        return context.canWriteFormat4();
     }
 
     boolean hasPendingHangup(WireLeg leg, long timeMicros) {
@@ -48,18 +51,31 @@ public final class TransitionBuilder {
         signalingLegId = legId;
     }
 
+    /** Names the calls whose legs the action starts from, if it edits neither of them. */
+    public void setJoinSources(WireCall addressed, WireCall other) {
+        joinSources = List.of(addressed, other);
+    }
+
+    /** Returns what collects the action's estimated bills, for their correction. */
+    EstimateBuilder obtainEstimate() {
+        if (estimate == null) {
+            estimate = new EstimateBuilder();
+        }
+        return estimate;
+    }
+
     /** Returns the time before which no party of {@code call} has an undelivered answer or hangup. */
-    long getPartiesLiveMicros(WireCall call) {
+    long getPartiesWatermarkMicros(WireCall call) {
         long liveMicros = Long.MAX_VALUE;
         for (WireLeg leg : call.getLegs()) {
             if (leg.isParty() && !leg.hasId(signalingLegId)) {
-                liveMicros = Math.min(liveMicros, getLastLiveMicros(leg));
+                liveMicros = Math.min(liveMicros, getWatermarkMicros(leg));
             }
         }
         return liveMicros;
     }
 
-    public long getLastLiveMicros(WireLeg leg) {
+    public long getWatermarkMicros(WireLeg leg) {
         return EndTime.estimateEnd(leg, context).micros();
     }
 
@@ -141,6 +157,19 @@ public final class TransitionBuilder {
                 changes,
                 directives.isEmpty() ? List.of() : directives,
                 unconfirmedLegs,
+                estimate == null || !canWriteFormat4() ? null : buildEstimate(estimate),
                 result == null ? CommandResult.getDefaultInstance() : result.build());
+    }
+
+    private @Nullable Estimate buildEstimate(EstimateBuilder builder) {
+        Set<String> awaitedLegIds =
+                unconfirmedLegs.stream().map(WireLeg::getLegId).collect(Collectors.toSet());
+        long minWatermarkMicros = getNowMicros() - EndTime.MAX_UNCONFIRMED_MICROS;
+        return builder.build(
+                joinSources.isEmpty() ? List.of(editors.getFirst().getInitialCall()) : joinSources,
+                editors.stream().flatMap(CallEditor::streamHangups).toList(),
+                leg -> !leg.hasId(signalingLegId)
+                        && !leg.hasTrunk(Trunks.MANUAL)
+                        && (getWatermarkMicros(leg) < minWatermarkMicros || awaitedLegIds.contains(leg.getLegId())));
     }
 }

@@ -1,6 +1,5 @@
 package io.callswitch.calls;
 
-import io.callswitch.calls.signal.InputTime;
 import io.callswitch.protocol.proto.Bill;
 import io.callswitch.protocol.proto.Event;
 import io.callswitch.protocol.proto.Event.Reason;
@@ -15,7 +14,7 @@ import java.util.Objects;
 
 /** An encoded {@link Event}. */
 public final class WireEvent extends WireMessage {
-    public static final int LAST_FIELD = Event.TYPED_AT_MICROS_FIELD_NUMBER;
+    public static final int LAST_FIELD = Event.RECORDS_HOLD_VERSION_FIELD_NUMBER;
 
     private final EventType type;
     private final String legId;
@@ -35,7 +34,12 @@ public final class WireEvent extends WireMessage {
                 EventType.forNumber((int) event.getLong(Event.TYPE_FIELD_NUMBER)), EventType.UNRECOGNIZED);
     }
 
-    boolean hasReason(Reason reason) {
+    public static boolean hasEstimatedBill(WireMessage event) {
+        return event.getMessage(Event.BILL_FIELD_NUMBER, Bill.ESTIMATED_FIELD_NUMBER)
+                .hasField(Bill.ESTIMATED_FIELD_NUMBER);
+    }
+
+    public boolean hasReason(Reason reason) {
         return getLong(Event.REASON_FIELD_NUMBER) == reason.getNumber();
     }
 
@@ -51,7 +55,7 @@ public final class WireEvent extends WireMessage {
         return getLong(Event.SEQUENCE_FIELD_NUMBER);
     }
 
-    long getTimeMicros() {
+    public long getTimeMicros() {
         return getLong(Event.TIME_MICROS_FIELD_NUMBER);
     }
 
@@ -63,12 +67,20 @@ public final class WireEvent extends WireMessage {
         return getString(Event.CALL_ID_FIELD_NUMBER);
     }
 
-    long getOccurredAtMicros() {
+    public long getOccurredAtMicros() {
         return getLong(Event.OCCURRED_AT_MICROS_FIELD_NUMBER);
     }
 
-    InputTime getInputTime() {
-        return new InputTime(getOccurredAtMicros(), getLong(Event.TYPED_AT_MICROS_FIELD_NUMBER), getTimeMicros());
+    boolean hasGatherId() {
+        return hasField(Event.GATHER_ID_FIELD_NUMBER);
+    }
+
+    boolean recordsHoldVersion() {
+        return hasField(Event.RECORDS_HOLD_VERSION_FIELD_NUMBER);
+    }
+
+    Event decodeEvent() {
+        return parseMessage(Event.parser());
     }
 
     long getStayAnsweredAtMicros() {
@@ -87,7 +99,7 @@ public final class WireEvent extends WireMessage {
         return new WirePlayback(getMessage(Event.PLAYBACK_FIELD_NUMBER, WirePlayback.LAST_FIELD));
     }
 
-    Gather getGather() {
+    public Gather getGather() {
         return parseField(Event.GATHER_FIELD_NUMBER, Gather.parser());
     }
 

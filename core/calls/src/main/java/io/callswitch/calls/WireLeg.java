@@ -9,7 +9,7 @@ import io.callswitch.protocol.wire.WireReader;
 
 /** An encoded {@link Leg}. */
 public final class WireLeg extends WireMessage {
-    public static final int LAST_FIELD = Leg.CLOCK_VERIFIED_FIELD_NUMBER;
+    public static final int LAST_FIELD = Leg.HOLD_COMMAND_VERSION_FIELD_NUMBER;
 
     WireLeg(byte[] bytes, int fieldOffset) {
         super(bytes, fieldOffset, LAST_FIELD);
@@ -156,9 +156,12 @@ public final class WireLeg extends WireMessage {
         return hasField(Leg.CLOCK_UNRELIABLE_FIELD_NUMBER);
     }
 
-    /** Returns whether a signal has shown that the trunk's clock is not slow, and none that it is wrong. */
-    public boolean hasVerifiedClock() {
-        return hasField(Leg.CLOCK_VERIFIED_FIELD_NUMBER) && !hasUnreliableClock() && getClockCorrectionMicros() == 0;
+    public long getUnmaskedVersion() {
+        return getLong(Leg.UNMASKED_VERSION_FIELD_NUMBER);
+    }
+
+    public long getHoldCommandVersion() {
+        return getLong(Leg.HOLD_COMMAND_VERSION_FIELD_NUMBER);
     }
 
     public long getClockCorrectionMicros() {

@@ -65,7 +65,10 @@ class CallEngineTest {
         node.sendCommand(call, "{'type':'gather','leg_id':'" + callerLeg + "','max_digits':1,'sensitive':true}");
         sendSignal(callerLeg, 1, "'speech','text':'four nine 29'");
         sendSignal(callerLeg, 2, "'dtmf','digit':'4'");
-        sendSignal(callerLeg, 3, "'speech','text':'done'");
+        sendSignal(
+                callerLeg,
+                3,
+                "'speech','text':'done','sequence':" + node.getCall(call).getSequence());
 
         assertThat(node.findValues("speech.transcribed", "/data/text")).containsExactly("X", "done");
     }
@@ -79,7 +82,10 @@ class CallEngineTest {
         sendSignal(callerLeg, 1, "'dtmf','digit':'4'");
         sendSignal(callerLeg, 2, "'dtmf','digit':'X'");
         sendSignal(callerLeg, 3, "'dtmf','digit':'#'");
-        sendSignal(callerLeg, 4, "'dtmf','digit':'7'");
+        sendSignal(
+                callerLeg,
+                4,
+                "'dtmf','digit':'7','sequence':" + node.getCall(call).getSequence());
 
         assertThat(node.findValues("dtmf.received", "/data/digit")).containsExactly("X", "X", "#", "7");
         assertThat(node.findValues("gather.finished", "/data/digits")).containsExactly("XX");

@@ -46,17 +46,40 @@ abstract class CallFixture {
         sendCommand(legId, typeAndFields + ",'other_call_id':'" + findCallId(otherLegId) + "'");
     }
 
+    /** Sends a signal of a phone that has received every event. */
     void sendSignal(String legId, String typeAndFields) {
-        String callId = findCallId(legId);
-        long sequence = node.getCall(callId).findLeg(legId).getLastSignalSequence() + 1;
+        sendSignalAfter(getPosition(legId), legId, typeAndFields);
+    }
+
+    /** Sends a signal of a phone that has received the events through {@code position}. */
+    void sendSignalAfter(Position position, String legId, String typeAndFields) {
+        postSignal(position.callId(), legId, typeAndFields + ",'sequence':" + position.sequence());
+    }
+
+    /** Sends a signal that names no {@code sequence}. */
+    void postSignal(String legId, String typeAndFields) {
+        postSignal(findCallId(legId), legId, typeAndFields);
+    }
+
+    private void postSignal(String callId, String legId, String typeAndFields) {
+        long sequence = node.getCall(findCallId(legId)).findLeg(legId).getLastSignalSequence() + 1;
         node.sendSignal(
                 callId, "{'leg_id':'" + legId + "','signal_sequence':" + sequence + ",'type':" + typeAndFields + "}");
     }
 
-    /** Sends a signal whose {@code occurred_at} is {@code offsetMillis} after the owner's time. */
+    /** Returns the latest event of the call of {@code legId}. */
+    Position getPosition(String legId) {
+        String callId = findCallId(legId);
+        return new Position(callId, node.getCall(callId).getSequence());
+    }
+
+    /** Posts a signal whose {@code occurred_at} is {@code offsetMillis} after the owner's time. */
     void sendSignalAt(String legId, String typeAndFields, long offsetMillis) {
-        Instant time = Instant.ofEpochMilli(node.getNowMicros() / 1000 + offsetMillis);
-        sendSignal(legId, typeAndFields + ",'occurred_at':'" + time + "'");
+        postSignal(legId, typeAndFields + formatOccurredAt(offsetMillis));
+    }
+
+    String formatOccurredAt(long offsetMillis) {
+        return ",'occurred_at':'" + Instant.ofEpochMilli(node.getNowMicros() / 1000 + offsetMillis) + "'";
     }
 
     JsonNode readCall(String legId) {
@@ -77,4 +100,6 @@ abstract class CallFixture {
                 .orElseThrow()
                 .getCallId();
     }
+
+    record Position(String callId, long sequence) {}
 }

@@ -3,7 +3,6 @@ package io.callswitch.calls;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.callswitch.calls.signal.SignalResult;
-import io.callswitch.testing.ExpectedFailure;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -38,7 +37,6 @@ class GatherDeadlineTest extends CallFixture {
     }
 
     @Test
-    @ExpectedFailure(bug = "audit-4", message = "reason of the sensitive gather")
     void finishesSensitiveGatherByEarlierRingTimeout() {
         String caller = createCaller();
         sendLegCommand(caller, "'blind_transfer','to':'1','ring_timeout_ms':4000");
@@ -83,7 +81,6 @@ class GatherDeadlineTest extends CallFixture {
     @ParameterizedTest
     @CsvSource({"command", "peer", "max_duration"})
     void reportsNoInterDigitTimeoutFromSlowClock(String releaseCause) {
-        node.hadOutage = false;
         String caller = answerLeg(createLeg("'incoming','to':'800','trunk':'manual','max_duration_ms':6000"));
         String agent = answerLeg(dialAgent(caller, "a1"));
         String leg = releaseCause.equals("peer") ? agent : caller;

@@ -9,11 +9,13 @@ import io.callswitch.calls.json.CommandJson;
 import io.callswitch.calls.json.EventJson;
 import io.callswitch.calls.json.RequestObject;
 import io.callswitch.calls.json.SignalJson;
+import io.callswitch.calls.signal.SignalOrder;
 import io.callswitch.calls.signal.SignalResult;
 import io.callswitch.protocol.CallIds;
 import io.callswitch.protocol.proto.CallState;
 import io.callswitch.protocol.proto.Command;
 import io.callswitch.protocol.proto.Directive;
+import io.callswitch.protocol.proto.Estimate;
 import io.callswitch.protocol.proto.Event;
 import io.callswitch.protocol.proto.EventType;
 import io.callswitch.protocol.proto.RelatedCall;
@@ -39,9 +41,11 @@ final class InMemorySwitch implements CallContext {
     final List<JsonNode> events = new ArrayList<>();
     final Map<String, CallState> calls = new HashMap<>();
     final Map<String, Directive> directives = new HashMap<>();
+    final Map<String, Long> watermarkMicrosByLegId = new HashMap<>();
+    final List<Estimate> estimates = new ArrayList<>();
     final LiveCalls liveCalls = new LiveCalls();
     boolean expectsLateSignals;
-    boolean hadOutage = true;
+    boolean writesFormat4 = true;
     boolean hasUnconfirmedTrunk;
 
     private final Map<String, CallState> followerCalls = new HashMap<>();
@@ -60,8 +64,13 @@ final class InMemorySwitch implements CallContext {
     }
 
     @Override
-    public boolean mayHaveOvertaken(WireLeg leg, long signalMicros, long commandMicros) {
-        return hadOutage;
+    public long getWatermarkMicros(WireLeg leg) {
+        return watermarkMicrosByLegId.getOrDefault(leg.getLegId(), nowMicros);
+    }
+
+    @Override
+    public boolean canWriteFormat4() {
+        return writesFormat4;
     }
 
     @Override
@@ -106,10 +115,14 @@ final class InMemorySwitch implements CallContext {
     }
 
     SignalResult sendSignal(String callId, String body) {
-        Signal signal = SignalJson.parseSignal(callId, parseBody(body));
+        return sendSignal(callId, SignalJson.parseSignal(callId, parseBody(body)));
+    }
+
+    SignalResult sendSignal(String callId, Signal received) {
+        Signal signal = SignalOrder.resolveVersion(getCall(callId), received);
         SignalResult result = CallEngine.applySignal(getCall(callId), signal, this);
         if (result instanceof SignalResult.Forward(String successorId)) {
-            return sendSignal(successorId, body);
+            return sendSignal(successorId, signal);
         }
         if (result instanceof SignalResult.Applied(Transition transition)) {
             commitTransition(transition);
@@ -175,6 +188,9 @@ final class InMemorySwitch implements CallContext {
             assertThat(directive.getVersion()).isGreaterThan(previous == null ? 0 : previous.getVersion());
         }
         transition.changes().forEach(this::applyChange);
+        if (transition.estimate() != null) {
+            estimates.add(transition.estimate());
+        }
     }
 
     private void applyChange(ChangedCall change) {
@@ -185,7 +201,7 @@ final class InMemorySwitch implements CallContext {
             patched.applyPatch(change.patch().createReader());
             assertThat(patched.toByteArray()).isEqualTo(call.toByteArray());
         }
-        if (!change.deadlineChanged()) {
+        if (!change.deadlineChanged() && !change.created()) {
             assertThat(call.getNextDeadlineMicros())
                     .isEqualTo(getCall(call.getCallId()).getNextDeadlineMicros());
         }

@@ -3,12 +3,12 @@ package io.callswitch.calls;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.callswitch.testing.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
@@ -62,7 +62,6 @@ class LateSignalTest extends CallFixture {
     }
 
     @Test
-    @ExpectedFailure(bug = "records-2", message = "live legs")
     void releasesLateAnswersAfterThirdAgentHasLeft() {
         String caller = createCaller();
         List<String> agents = List.of(dialAgent(caller, "a"), dialAgent(caller, "b"), dialAgent(caller, "c"));
@@ -73,32 +72,6 @@ class LateSignalTest extends CallFixture {
         sendSignalAt(caller, "'hangup'", -7_000);
 
         assertThat(listLiveLegs()).as("live legs").isEmpty();
-    }
-
-    @Test
-    @ExpectedFailure(bug = "calls-2", message = "talk_ms")
-    void endsDialedLegAtUndeliveredHangupOfCaller() {
-        String caller = createCaller();
-        String agent = answerLeg(dialAgent(caller, "a"));
-        node.advanceTime(20_000);
-        sendSignal(agent, "'hangup'");
-        sendSignalAt(caller, "'hangup'", -12_000);
-
-        assertThat(getMillis(agent, "talk_ms")).as("talk_ms").isEqualTo(8_000);
-    }
-
-    @Test
-    @ExpectedFailure(bug = "core-4", message = "recorded duration")
-    void endsRecordingAtUndeliveredHangup() {
-        String caller = createCaller();
-        sendCommand(caller, "'start_recording'");
-        node.advanceTime(20_000);
-        sendCommand(caller, "'stop_recording'");
-        sendSignalAt(caller, "'hangup'", -12_000);
-
-        assertThat(node.findValues("recording.stopped", "/data/duration_ms"))
-                .as("recorded duration")
-                .containsExactly("8000");
     }
 
     @ParameterizedTest
@@ -147,7 +120,6 @@ class LateSignalTest extends CallFixture {
 
     @Test
     void billsPromptHoldOfTrunkWithSlowClock() {
-        node.hadOutage = false;
         String caller = createLeg("'incoming','from':'+15550100','to':'800'");
         node.advanceTime(4_000);
         sendLegCommand(caller, "'answer'");
@@ -162,11 +134,10 @@ class LateSignalTest extends CallFixture {
 
     @Test
     void appliesPromptUnholdOfTrunkWithSlowClock() {
-        node.hadOutage = false;
-        String caller = createCaller();
+        String caller = answerLeg(createLeg("'incoming','to':'800','trunk':'manual'"));
         node.advanceTime(4_000);
         sendLegCommand(caller, "'hold'");
-        node.advanceTime(2_000);
+        node.advanceTime(1_000);
         sendSignalAt(caller, "'unhold'", -3_000);
         assertThat(isHeld(caller)).isFalse();
         sendSignal(caller, "'hangup'");
@@ -174,17 +145,37 @@ class LateSignalTest extends CallFixture {
         assertThat(node.findValues("leg.hangup", "/data/estimated")).containsExactly("true");
     }
 
-    @Test
-    void keepsUnholdCommandAfterDelayedHoldOfVerifiedClock() {
-        assertThat(isHeldAfterDelayedManualHold(/* datesAnswer= */ true)).isFalse();
+    @ParameterizedTest
+    @CsvSource({"-2000,2000", "0,1000", "900,1000"})
+    void keepsUnholdCommandThatThePhoneHadNotReceived(long offsetMillis, long expectedHoldMillis) {
+        String leg = answerLeg(createLeg("'incoming','to':'800','trunk':'manual'"));
+        Position beforeCommands = getPosition(leg);
+        node.advanceTime(4_000);
+        sendLegCommand(leg, "'hold'");
+        node.advanceTime(1_000);
+        sendLegCommand(leg, "'unhold'");
+        sendSignalAfter(beforeCommands, leg, "'hold'" + formatOccurredAt(offsetMillis));
+
+        assertThat(isHeld(leg)).isFalse();
+        node.advanceTime(5_000);
+        sendSignal(leg, "'hangup'");
+        assertThat(getMillis(leg, "hold_ms")).isEqualTo(expectedHoldMillis);
+        assertThat(node.findValues("leg.hangup", "/data/estimated")).containsExactly("false");
     }
 
     @Test
-    @ExpectedFailure(bug = "clocks-5", message = "held after the unhold command")
-    void keepsUnholdCommandAfterDelayedHoldOfUnverifiedClock() {
-        assertThat(isHeldAfterDelayedManualHold(/* datesAnswer= */ false))
-                .as("held after the unhold command")
-                .isFalse();
+    void estimatesOnlyTheLegsThatAnOverdueRingTimeoutReleases() {
+        String caller = createCaller();
+        String target = createLeg("'originate','to':'1','ring_timeout_ms':2000");
+        String other = answerLeg(createAgent("a"));
+        node.advanceClock(5_000);
+        joinCalls(other, "'bridge'", caller);
+        joinCalls(other, "'bridge'", target);
+        node.advanceClock(5_000);
+        sendSignal(other, "'hangup'");
+
+        assertThat(node.findValues("leg.hangup", "/leg_id")).startsWith(target, other);
+        assertThat(node.findValues("leg.hangup", "/data/estimated")).containsOnly("false");
     }
 
     @Test
@@ -334,8 +325,9 @@ class LateSignalTest extends CallFixture {
                 if (random.nextBoolean()) {
                     held = random.nextBoolean();
                     String type = held ? "'hold'" : "'unhold'";
-                    long occurredMicros = node.getNowMicros();
-                    delayedSignals.add(() -> sendSignalAt(leg, type, (occurredMicros - node.getNowMicros()) / 1000));
+                    Position position = getPosition(leg);
+                    String fields = type + formatOccurredAt(0);
+                    delayedSignals.add(() -> sendSignalAfter(position, leg, fields));
                 } else {
                     held = !isHeld(leg);
                     sendLegCommand(leg, held ? "'hold'" : "'unhold'");
@@ -367,22 +359,6 @@ class LateSignalTest extends CallFixture {
         listLiveLegs().forEach(legId -> sendSignal(legId, "'hangup'"));
 
         assertThat(node.findValues("leg.hangup", "/data/estimated")).containsExactly("true");
-    }
-
-    private boolean isHeldAfterDelayedManualHold(boolean datesAnswer) {
-        node.hadOutage = false;
-        String leg = createLeg("'incoming','to':'800','trunk':'manual'");
-        if (datesAnswer) {
-            sendSignalAt(leg, "'answer'", 0);
-        } else {
-            answerLeg(leg);
-        }
-        node.advanceTime(4_000);
-        sendLegCommand(leg, "'hold'");
-        node.advanceTime(1_000);
-        sendLegCommand(leg, "'unhold'");
-        sendSignalAt(leg, "'hold'", -2_000);
-        return isHeld(leg);
     }
 
     private boolean isHeld(String legId) {

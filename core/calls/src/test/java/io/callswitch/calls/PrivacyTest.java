@@ -1,8 +1,10 @@
 package io.callswitch.calls;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.callswitch.testing.ExpectedFailure;
+import io.callswitch.calls.json.SignalJson;
+import io.callswitch.protocol.CallIds;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -38,31 +40,6 @@ class PrivacyTest extends CallFixture {
         sendDigits("3");
 
         assertThat(node.findValues("dtmf.received", "/data/digit")).containsExactly("X", "X", "3");
-    }
-
-    @Test
-    void savesSpeechThatFollowsDelayedTerminator() {
-        sendLegCommand(caller, "'gather','max_digits':16,'terminator':'#','sensitive':true");
-        node.advanceTime(10_000);
-        sendSignalAt(caller, "'dtmf','digit':'#'", -8000);
-        sendSignalAt(caller, "'speech','text':'4111'", -8500);
-        sendSignalAt(caller, "'speech','text':'thanks'", -5000);
-
-        assertThat(node.findValues("speech.transcribed", "/data/text")).containsExactly("X", "thanks");
-    }
-
-    @Test
-    @ExpectedFailure(bug = "cluster-3", message = "delayed keys")
-    void masksDelayedKeyOfFastClockThatNoSignalHasRevealed() {
-        sendLegCommand(caller, "'gather','max_digits':16,'sensitive':true");
-        node.advanceTime(1000);
-        sendLegCommand(caller, "'stop_gather'");
-        node.advanceTime(6000);
-        sendSignalAt(caller, "'dtmf','digit':'1'", 5000 - 6500);
-
-        assertThat(node.findValues("dtmf.received", "/data/digit"))
-                .as("delayed keys")
-                .containsExactly("X");
     }
 
     @Test
@@ -106,77 +83,9 @@ class PrivacyTest extends CallFixture {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"#", "1"})
-    void masksTranscriptThatFollowsLastKey(String key) {
-        sendLegCommand(caller, "'gather','max_digits':1,'terminator':'#','sensitive':true");
-        node.advanceTime(1000);
-        sendDigits(key);
-        node.advanceTime(2000);
-        sendSignalAt(caller, "'speech','text':'4111'", -2500);
-        sendSignalAt(caller, "'speech','text':'thanks'", -500);
-
-        assertThat(node.findValues("speech.transcribed", "/data/text")).containsExactly("X", "thanks");
-    }
-
-    @ParameterizedTest
-    @ValueSource(longs = {-60_000, -900, 0, 900, 60_000})
-    void masksDelayedInputDespiteClockError(long clockErrorMillis) {
-        sendLegCommand(caller, "'gather','max_digits':16,'sensitive':true");
-        node.advanceTime(1300);
-        sendLegCommand(caller, "'stop_gather'");
-        sendLegCommand(caller, "'gather','max_digits':1,'timeout_ms':300000");
-        node.advanceTime(2000);
-        sendSignalAt(caller, "'dtmf','digit':'7'", clockErrorMillis - 2300);
-        sendSignalAt(caller, "'speech','text':'seven'", clockErrorMillis - 2300);
-        node.advanceTime(70_000);
-        sendSignalAt(caller, "'dtmf','digit':'2'", clockErrorMillis - 10);
-
-        assertThat(node.findValues("dtmf.received", "/data/digit")).containsExactly("X", "2");
-        assertThat(node.findValues("speech.transcribed", "/data/text")).containsExactly("X");
-        assertThat(node.findValues("gather.finished", "/data/digits")).containsExactly("", "2");
-    }
-
-    @Test
-    void masksDelayedKeysAfterKeyWithImpossibleTime() {
-        sendLegCommand(caller, "'gather','max_digits':16,'sensitive':true");
-        sendSignalAt(caller, "'dtmf','digit':'4'", 5000);
-        node.advanceTime(1000);
-        sendLegCommand(caller, "'stop_gather'");
-        node.advanceTime(6000);
-        sendSignalAt(caller, "'dtmf','digit':'1'", 5000 - 6500);
-        node.advanceTime(60_000);
-        sendSignalAt(caller, "'dtmf','digit':'2'", 5000);
-
-        assertThat(node.findValues("dtmf.received", "/data/digit")).containsExactly("X", "X", "2");
-    }
-
-    @Test
-    void masksDelayedKeysAfterClockCorrectionFromDelayedSignal() {
-        sendLegCommand(caller, "'hold'");
-        sendLegCommand(caller, "'gather','max_digits':16,'sensitive':true");
-        node.advanceTime(2000);
-        sendLegCommand(caller, "'stop_gather'");
-        node.advanceTime(6000);
-        sendSignalAt(caller, "'unhold'", -60_000 - 8000);
-        sendSignalAt(caller, "'dtmf','digit':'4'", -60_000 - 7800);
-        sendSignalAt(caller, "'speech','text':'four'", -60_000 - 7700);
-
-        assertThat(node.findValues("dtmf.received", "/data/digit")).containsExactly("X");
-        assertThat(node.findValues("speech.transcribed", "/data/text")).containsExactly("X");
-    }
-
-    @ParameterizedTest
-    @CsvSource({"false,2500,12345", "false,5000,12345", "true,2500,XXXXX", "true,5000,XXXXX"})
+    @CsvSource({"false,2500,12345", "false,5000,12345", "true,400,XXXXX", "true,2500,XXXXX", "true,5000,XXXXX"})
     void collectsKeysDespiteSlowTrunkClock(boolean sensitive, long clockLagMillis, String expectedDigits) {
         assertThat(gatherWithSlowClock(sensitive, clockLagMillis)).containsExactly(expectedDigits);
-    }
-
-    @Test
-    @ExpectedFailure(bug = "cluster-1", message = "digits of the sensitive gather")
-    void collectsFirstSensitiveKeyDespiteSlightlySlowTrunkClock() {
-        assertThat(gatherWithSlowClock(/* sensitive= */ true, 400))
-                .as("digits of the sensitive gather")
-                .containsExactly("XXXXX");
     }
 
     private List<String> gatherWithSlowClock(boolean sensitive, long clockLagMillis) {
@@ -191,45 +100,92 @@ class PrivacyTest extends CallFixture {
     }
 
     @ParameterizedTest
-    @CsvSource({"'#',true,2000,XXXX", "'#',true,100,XXXX", "9,true,100,XXXX", "9,false,2000,1234"})
-    void ignoresKeyThatPrecedesGather(String key, boolean sensitive, long delayMillis, String expectedDigits) {
-        node.hasUnconfirmedTrunk = delayMillis > 1000;
-        node.advanceTime(5000);
-        sendLegCommand(caller, "'gather','max_digits':4,'terminator':'#','sensitive':" + sensitive);
-        sendSignalAt(caller, "'dtmf','digit':'" + key + "'", -delayMillis);
-        sendDigits("1234");
-
-        assertThat(node.findValues("gather.finished", "/data/digits")).containsExactly(expectedDigits);
-        assertThat(String.join("", node.findValues("dtmf.received", "/data/digit")))
-                .endsWith(expectedDigits);
-    }
-
-    @ParameterizedTest
-    @CsvSource({"100,1234", "2000,9123"})
-    void ignoresKeyBeforePlainGatherOnceManualClockIsVerified(int answerLagMillis, String expectedDigits) {
-        node.expectsLateSignals = true;
-        String leg = createLeg("'incoming','to':'800','trunk':'manual'");
-        node.advanceTime(5000);
-        sendSignalAt(leg, "'answer'", -answerLagMillis);
-        node.advanceTime(5000);
-        sendLegCommand(leg, "'gather','max_digits':4");
-        sendSignalAt(leg, "'dtmf','digit':'9'", -2000);
-        for (char key : "1234".toCharArray()) {
-            node.advanceTime(200);
-            sendSignalAt(leg, "'dtmf','digit':'" + key + "'", -answerLagMillis);
+    @ValueSource(longs = {-60_000, -900, 0, 900, 5000, 60_000})
+    void masksExactlyTheInputThatBeganBeforeThePhoneReceivedTheEnd(long clockErrorMillis) {
+        Position beforeStart = getPosition(caller);
+        sendLegCommand(caller, "'gather','max_digits':16,'sensitive':true");
+        Position duringMasking = getPosition(caller);
+        node.advanceTime(1000);
+        sendLegCommand(caller, "'stop_gather'");
+        sendLegCommand(caller, "'gather','max_digits':1,'timeout_ms':300000");
+        Position afterEnd = getPosition(caller);
+        node.advanceTime(100_000);
+        for (Position position : List.of(beforeStart, duringMasking, afterEnd)) {
+            sendSignalAfter(position, caller, "'speech','text':'seven'" + formatOccurredAt(clockErrorMillis));
+            sendSignalAfter(position, caller, "'dtmf','digit':'7'" + formatOccurredAt(clockErrorMillis));
         }
 
-        assertThat(node.findValues("gather.finished", "/data/digits")).containsExactly(expectedDigits);
+        assertThat(node.findValues("dtmf.received", "/data/digit")).containsExactly("X", "X", "7");
+        assertThat(node.findValues("speech.transcribed", "/data/text")).containsExactly("X", "X", "seven");
+        assertThat(node.findValues("gather.finished", "/data/digits")).containsExactly("", "7");
     }
 
     @Test
-    @ExpectedFailure(bug = "J16", message = "9123")
-    void ignoresKeyOfManualTrunkThatPrecedesPlainGather() {
-        node.advanceTime(5000);
-        sendLegCommand(caller, "'gather','max_digits':4");
-        sendSignalAt(caller, "'dtmf','digit':'9'", -2000);
+    void ordersInputThroughJoinsAndSplits() {
+        Position firstCall = getPosition(caller);
+        joinCalls(createAgent("a1"), "'bridge'", caller);
+        sendLegCommand(caller, "'gather','max_digits':16,'sensitive':true");
+        Position duringMasking = getPosition(caller);
+        sendLegCommand(caller, "'stop_gather'");
+        Position afterEnd = getPosition(caller);
+        sendLegCommand(caller, "'blind_transfer','queue':'payments'");
+        for (Position position : List.of(firstCall, duringMasking, afterEnd, getPosition(caller))) {
+            sendSignalAfter(position, caller, "'dtmf','digit':'7'");
+        }
+
+        assertThat(node.findValues("dtmf.received", "/data/digit")).containsExactly("X", "X", "7", "7");
+    }
+
+    @Test
+    void masksSpeechThatBeganBeforeTheTerminator() {
+        sendLegCommand(caller, "'gather','max_digits':16,'terminator':'#','sensitive':true");
+        Position duringMasking = getPosition(caller);
+        sendDigits("#");
+        sendSignalAfter(duringMasking, caller, "'speech','text':'4111'");
+        sendSignal(caller, "'speech','text':'thanks'");
+
+        assertThat(node.findValues("speech.transcribed", "/data/text")).containsExactly("X", "thanks");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"'#',true,XXXXX", "9,true,XXXXX", "'#',false,#1234", "9,false,91234"})
+    void countsNoKeyThatPrecedesGather(String key, boolean sensitive, String expectedKeys) {
+        Position beforeStart = getPosition(caller);
+        String gatherId = sendLegCommand(caller, "'gather','max_digits':4,'terminator':'#','sensitive':" + sensitive)
+                .get("gather_id")
+                .asString();
+        sendSignalAfter(beforeStart, caller, "'dtmf','digit':'" + key + "'");
         sendDigits("1234");
 
-        assertThat(node.findValues("gather.finished", "/data/digits")).containsExactly("1234");
+        assertThat(String.join("", node.findValues("dtmf.received", "/data/digit")))
+                .isEqualTo(expectedKeys);
+        assertThat(node.findValues("dtmf.received", "/data/gather_id"))
+                .containsExactly("", gatherId, gatherId, gatherId, gatherId);
+        assertThat(node.findValues("gather.finished", "/data/digits")).containsExactly(expectedKeys.substring(1));
+    }
+
+    @Test
+    void takesKeysWithoutSequenceByArrivalAndMasksThemOnceTheLegWasMasked() {
+        for (boolean sensitive : List.of(false, true, true, false)) {
+            sendLegCommand(
+                    caller, "'gather','max_digits':4,'terminator':'#','timeout_ms':100,'sensitive':" + sensitive);
+            postSignal(caller, "'dtmf','digit':'1'");
+            postSignal(caller, "'dtmf','digit':'#'");
+            node.advanceTime(100_000);
+        }
+        postSignal(caller, "'speech','text':'4111'");
+
+        assertThat(String.join("", node.findValues("dtmf.received", "/data/digit")))
+                .isEqualTo("1#X#X#XX");
+        assertThat(node.findValues("gather.finished", "/data/digits")).containsExactly("1", "X", "X", "");
+        assertThat(node.findValues("speech.transcribed", "/data/text")).containsExactly("X");
+    }
+
+    @Test
+    void rejectsSequenceWithConferenceId() {
+        var body = InMemorySwitch.parseBody("{'type':'hold','leg_id':'c0-1-1','signal_sequence':1,'sequence':4}");
+
+        assertThatThrownBy(() -> SignalJson.parseSignal(CallIds.formatConferenceId("c0-1"), body))
+                .hasMessageContaining("must address a call_id");
     }
 }

@@ -17,6 +17,7 @@ final class ReferenceLeg {
     int signalCount;
     boolean gathering;
     boolean masked;
+    boolean everMasked;
     int missingDigitCount;
     long interDigitTimeoutMillis;
     long digitDeadlineMillis;

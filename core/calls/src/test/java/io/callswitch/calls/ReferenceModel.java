@@ -66,6 +66,7 @@ final class ReferenceModel {
                 stopGather(leg);
                 leg.gathering = true;
                 leg.masked = command.path("sensitive").asBoolean(false);
+                leg.everMasked |= leg.masked;
                 leg.interDigitTimeoutMillis =
                         command.path("inter_digit_timeout_ms").asLong(Integer.MAX_VALUE);
                 leg.digitDeadlineMillis = NEVER;
@@ -123,12 +124,17 @@ final class ReferenceModel {
             return;
         }
         leg.signalCount++;
+        boolean stale = leg.everMasked && !leg.masked && !signal.has("sequence");
         switch (signal.get("type").asString()) {
             case "hangup" -> endLegsAt(occurredMillis, leg.call, List.of(leg));
-            case "speech" -> emitEvent(leg.call, leg.masked ? "speech.transcribed X" : "speech.transcribed", leg.id);
+            case "speech" ->
+                emitEvent(leg.call, leg.masked || stale ? "speech.transcribed X" : "speech.transcribed", leg.id);
             case "dtmf" -> {
                 boolean terminator = signal.get("digit").asString().equals("#");
-                emitEvent(leg.call, leg.masked && !terminator ? "dtmf.received X" : "dtmf.received", leg.id);
+                emitEvent(leg.call, stale || (leg.masked && !terminator) ? "dtmf.received X" : "dtmf.received", leg.id);
+                if (stale) {
+                    return;
+                }
                 leg.digitDeadlineMillis = nowMillis + leg.interDigitTimeoutMillis;
                 if (--leg.missingDigitCount == 0 || terminator) {
                     stopGather(leg);

@@ -37,10 +37,10 @@ class ReferenceModelTest {
             }
         }
         assertThat(acceptedCommandTypes).containsExactlyInAnyOrderElementsOf(EnumNames.COMMAND_TYPES.getNames());
-        // Only a recovery causes call.resynchronized.
+        // Only a recovery causes call.resynchronized, and only an outage of a trunk bill.corrected.
         assertThat(emittedEventTypes)
                 .containsExactlyInAnyOrderElementsOf(EnumNames.EVENT_TYPES.getNames().stream()
-                        .filter(name -> !name.equals("call.resynchronized"))
+                        .filter(name -> !name.equals("call.resynchronized") && !name.equals("bill.corrected"))
                         .toList());
     }
 
@@ -164,7 +164,13 @@ class ReferenceModelTest {
         int signalSequence = Math.max(1, leg.signalCount + pickOne(List.of(0, 1, 1, 1, 1, 2)));
         String body = "{'type':'" + type + "','leg_id':'" + leg.id + "','signal_sequence':" + signalSequence + arguments
                 + "}";
-        assertThat(actual.sendSignal(leg.firstCallId, body)).isNotInstanceOf(SignalResult.UnknownLeg.class);
+        boolean namesSequence = leg.call != null && random.nextBoolean();
+        if (namesSequence) {
+            body = body.replace(
+                    "}", ",'sequence':" + actual.getCall(leg.call.id).getSequence() + "}");
+        }
+        assertThat(actual.sendSignal(namesSequence ? leg.call.id : leg.firstCallId, body))
+                .isNotInstanceOf(SignalResult.UnknownLeg.class);
         model.applySignal(leg, InMemorySwitch.parseJson(body), occurredMillis);
     }
 

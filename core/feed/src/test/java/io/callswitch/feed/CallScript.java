@@ -52,6 +52,14 @@ public final class CallScript {
         appendEntry(callId, createEvent(callId, EventType.CALL_ENDED));
     }
 
+    public void correctBill(String sourceId) {
+        String callId = allocateCall(CallIds.parseShard(sourceId), getInteractionId(sourceId));
+        liveCallIds.remove(callId);
+        appendEntry(
+                callId,
+                createEvent(callId, EventType.BILL_CORRECTED).clearCall().setSourceCallId(sourceId));
+    }
+
     /** Joins two calls in the shard of the first, in an entry that also holds the target's second event. */
     public String joinCalls(String callId, String otherCallId) {
         return joinCalls(callId, otherCallId, lastEventIndexes.get(otherCallId));

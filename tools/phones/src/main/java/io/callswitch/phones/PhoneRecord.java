@@ -3,7 +3,7 @@ package io.callswitch.phones;
 import java.util.List;
 
 /**
- * What one phone did and heard, from its own point of view. A time is 0 if the phone did not do it.
+ * What one phone did and heard, from its own point of view. Times are on the cluster's clock. A time is 0 if the phone did not do it.
  *
  * @param answeredAtMicros the time in the phone's first answer signal
  * @param hungUpAtMicros the time in the phone's first hangup signal

@@ -8,6 +8,8 @@ import io.callswitch.protocol.Trunks;
 import io.callswitch.protocol.proto.Directive;
 import io.callswitch.protocol.proto.DirectiveAck;
 import io.callswitch.protocol.proto.DirectiveContext;
+import io.callswitch.protocol.proto.LegRecord;
+import io.callswitch.protocol.proto.ProgressReport;
 import io.callswitch.protocol.proto.ProgressRequest;
 import io.callswitch.protocol.proto.Signal;
 import io.callswitch.protocol.proto.SignalAck;
@@ -51,7 +53,8 @@ public final class TrunkClient {
     /** In ascending order of {@code lastSendMicros}. */
     private final SequencedSet<TrunkLeg> unconfirmedLegs = new LinkedHashSet<>();
 
-    private final SequencedSet<String> finishedLegIds = new LinkedHashSet<>();
+    /** The encoded {@link LegRecord} of each finished leg, oldest first. It is empty for a leg that had no phone. */
+    private final SequencedMap<String, ByteString> recordsByFinishedLeg = new LinkedHashMap<>();
 
     public TrunkClient(
             Scheduler scheduler,
@@ -93,15 +96,19 @@ public final class TrunkClient {
     /** Returns the leg, which is created if no directive for it has arrived yet. Returns null if it has finished. */
     public @Nullable TrunkLeg registerLeg(String callId, String legId) {
         TrunkLeg leg = legs.get(legId);
-        if (leg == null && !finishedLegIds.contains(legId)) {
+        if (leg == null && !recordsByFinishedLeg.containsKey(legId)) {
             leg = new TrunkLeg(callId, legId);
-            updateClock(leg);
             scheduleProbe(leg);
         }
         return leg;
     }
 
-    /** Numbers and sends a signal of a leg that is not released. Its time is now, unless {@code builder} has one. */
+    /**
+     * Numbers and sends a signal of a leg that is not released. It began now, unless {@code builder} has an earlier time on this
+     * process's wall clock. Speech needs that time, or words from a sensitive gather can be saved in clear after it.
+     *
+     * @return the signal with its time on the cluster's clock, and the version of the leg's directive at that time
+     */
     public Signal sendSignal(TrunkLeg leg, Signal.Builder builder) {
         if (leg.isReleased()) {
             throw new IllegalStateException(
@@ -113,9 +120,12 @@ public final class TrunkClient {
                     + contentBytes + " bytes, and the limit is " + Trunks.MAX_SIGNAL_CONTENT_BYTES);
         }
         long nowMicros = scheduler.getMonotonicMicros();
-        Signal signal = leg.addSignal(builder, scheduler.getWallMicros(), clusterTime, nowMicros);
+        long ageMicros = builder.getOccurredAtMicros() == 0
+                ? 0
+                : Math.max(0, scheduler.getWallMicros() - builder.getOccurredAtMicros());
+        Signal signal = leg.addSignal(builder, ageMicros, toClusterMicros(nowMicros), nowMicros);
         if (unconfirmedLegs.add(leg)) {
-            leg.lastSendMicros = scheduler.getMonotonicMicros();
+            leg.lastSendMicros = nowMicros;
             leg.resendCount = 0;
         }
         String nodeId = links.selectOwner(leg.getShard());
@@ -145,6 +155,10 @@ public final class TrunkClient {
     }
 
     private void handleDirectives(String nodeId, TrunkMessage message) {
+        if (message.hasDirectiveContext() && !clusterTime.hasSamples()) {
+            clusterTime.recordSample(
+                    nodeId, message.getDirectiveContext().getTimeMicros(), scheduler.getMonotonicMicros());
+        }
         boolean allLegsKnown = true;
         for (ByteString encoded : message.getDirectivesList()) {
             Directive directive = Messages.parseMessage(Directive.parser(), encoded);
@@ -155,7 +169,7 @@ public final class TrunkClient {
             if (legUnknown) {
                 allLegsKnown = false;
             } else {
-                handleDirective(directive, message.getDirectiveContext());
+                handleDirective(directive);
             }
         }
         if (allLegsKnown && message.getDirectiveBatch() != 0) {
@@ -164,22 +178,14 @@ public final class TrunkClient {
     }
 
     private void reportProgress(String nodeId, ProgressRequest request) {
-        // Only the periodic requests have a bounded rate.
-        if (request.getLegIdsCount() == 0 && request.getUnmaskedSequenceByLegCount() == 0) {
-            clusterTime.recordBoundedSample(
-                    request.getNodeId(),
-                    request.getTimeMicros(),
-                    scheduler.getMonotonicMicros(),
-                    instance.getMaxClusterOffsetMicros(request));
+        if (request.getRecordsRequested()) {
+            reportRecords(nodeId, request);
+            return;
         }
-        long clusterOffsetMicros = request.getTimeMicros() - scheduler.getMonotonicMicros();
-        request.getUnmaskedSequenceByLegMap().forEach((legId, signalSequence) -> {
-            TrunkLeg leg = legs.get(legId);
-            Signal unmasked = leg == null ? null : leg.unmaskSignal(signalSequence, clusterOffsetMicros);
-            if (unmasked != null) {
-                links.obtainBatch(nodeId).addSignals(unmasked);
-            }
-        });
+        // Only the periodic requests have a bounded rate.
+        if (request.getLegIdsCount() == 0) {
+            clusterTime.recordSample(request.getNodeId(), request.getTimeMicros(), scheduler.getMonotonicMicros());
+        }
         List<TrunkLeg> requestedLegs = request.getLegIdsList().stream()
                 .map(legs::get)
                 .filter(Objects::nonNull)
@@ -188,13 +194,33 @@ public final class TrunkClient {
         links.obtainBatch(nodeId).addProgressReports(instance.createReport(request, requestedLegs));
     }
 
+    private void reportRecords(String nodeId, ProgressRequest request) {
+        ProgressReport.Builder report = instance.createReport(request, List.of());
+        for (String legId : request.getLegIdsList()) {
+            LegRecord legRecord = findLegRecord(legId);
+            if (legRecord != null) {
+                report.putRecordsByLeg(legId, legRecord);
+            }
+        }
+        links.obtainBatch(nodeId).addProgressReports(report);
+    }
+
+    private @Nullable LegRecord findLegRecord(String legId) {
+        TrunkLeg leg = legs.get(legId);
+        if (leg != null) {
+            return leg.createLegRecord();
+        }
+        ByteString encoded = recordsByFinishedLeg.getOrDefault(legId, ByteString.EMPTY);
+        return encoded.isEmpty() ? null : Messages.parseMessage(LegRecord.parser(), encoded);
+    }
+
     private DirectiveAck createAck(Directive directive, boolean legUnknown) {
         var ack = DirectiveAck.newBuilder()
                 .setCallId(directive.getCallId())
                 .setLegId(directive.getLegId())
                 .setVersion(directive.getVersion())
                 .setLegUnknown(legUnknown)
-                .setLegFinished(finishedLegIds.contains(directive.getLegId()));
+                .setLegFinished(recordsByFinishedLeg.containsKey(directive.getLegId()));
         TrunkLeg leg = legs.get(directive.getLegId());
         if (leg != null) {
             ack.setAppliedVersion(leg.getAppliedVersion()).setConfirmedSignalSequence(leg.confirmedSignalSequence);
@@ -207,25 +233,27 @@ public final class TrunkClient {
         if (legs.containsKey(directive.getLegId())) {
             return false;
         }
-        return finishedLegIds.contains(directive.getLegId())
+        return recordsByFinishedLeg.containsKey(directive.getLegId())
                 ? directive.getState() != Directive.State.RELEASE
                 : instance.isLegOfEarlierInstance(directive, context);
     }
 
-    private void handleDirective(Directive directive, DirectiveContext context) {
+    private void handleDirective(Directive directive) {
         TrunkLeg leg = registerLeg(directive.getCallId(), directive.getLegId());
-        if (leg == null) {
-            return;
-        }
-        Directive previous = leg.getDirective();
-        if (previous == null) {
-            // A delay only makes the context older, so a later time shows that the trunk's clock is slow.
-            leg.raiseMinTime(context.getTimeMicros(), scheduler.getMonotonicMicros());
-        }
-        if (leg.applyDirective(directive, updateClock(leg))) {
-            listener.onDirective(leg, previous);
+        if (leg != null && applyDirective(leg, directive)) {
             finishLegIfDone(leg);
         }
+    }
+
+    /** Returns false if {@code directive} is out of date. */
+    private boolean applyDirective(TrunkLeg leg, Directive directive) {
+        Directive previous = leg.getDirective();
+        long nowMicros = scheduler.getMonotonicMicros();
+        boolean applied = leg.applyDirective(directive, toClusterMicros(nowMicros), nowMicros);
+        if (applied) {
+            listener.onDirective(leg, previous);
+        }
+        return applied;
     }
 
     private void handleSignalAck(SignalAck ack) {
@@ -235,13 +263,13 @@ public final class TrunkClient {
         }
         // If the leg has moved meanwhile, the resend names its new call.
         if (ack.getLegUnknown() && ack.getCallId().equals(leg.getCallId())) {
-            leg.unconfirmedSignals.removeIf(signal -> isRejected(signal, ack));
+            leg.unconfirmedSignals.removeIf(unconfirmed -> isRejected(unconfirmed.signal(), ack));
             releaseUnknownLeg(leg);
         }
         leg.confirmedSignalSequence = Math.max(leg.confirmedSignalSequence, ack.getSignalSequence());
         while (!leg.unconfirmedSignals.isEmpty()
-                && leg.unconfirmedSignals.element().getSignalSequence() <= ack.getSignalSequence()) {
-            listener.onSignalConfirmed(leg.confirmOldestSignal());
+                && leg.unconfirmedSignals.element().signal().getSignalSequence() <= ack.getSignalSequence()) {
+            listener.onSignalConfirmed(leg.unconfirmedSignals.remove().signal());
         }
         if (leg.unconfirmedSignals.isEmpty()) {
             if (unconfirmedLegs.remove(leg)
@@ -259,23 +287,19 @@ public final class TrunkClient {
     }
 
     private void releaseUnknownLeg(TrunkLeg leg) {
-        Directive previous = leg.getDirective();
-        if (!leg.isReleased()) {
-            leg.applyDirective(
-                    Directive.newBuilder()
-                            .setLegId(leg.getLegId())
-                            .setCallId(leg.getCallId())
-                            .setState(Directive.State.RELEASE)
-                            .setCause(CAUSE_NORMAL_UNSPECIFIED)
-                            .build(),
-                    updateClock(leg));
-            listener.onDirective(leg, previous);
-        }
+        applyDirective(
+                leg,
+                Directive.newBuilder()
+                        .setLegId(leg.getLegId())
+                        .setCallId(leg.getCallId())
+                        .setState(Directive.State.RELEASE)
+                        .setCause(CAUSE_NORMAL_UNSPECIFIED)
+                        .build());
     }
 
-    private long updateClock(TrunkLeg leg) {
-        long nowMicros = scheduler.getMonotonicMicros();
-        return leg.updateClock(scheduler.getWallMicros(), clusterTime, nowMicros);
+    /** Only a leg that was registered before any contact with the cluster depends on the wall clock. */
+    private long toClusterMicros(long monotonicMicros) {
+        return clusterTime.hasSamples() ? clusterTime.toClusterMicros(monotonicMicros) : scheduler.getWallMicros();
     }
 
     private void scheduleProbe(TrunkLeg leg) {
@@ -298,9 +322,10 @@ public final class TrunkClient {
 
     private void finishLegIfDone(TrunkLeg leg) {
         if (leg.isReleased() && leg.unconfirmedSignals.isEmpty() && legs.remove(leg.getLegId()) != null) {
-            finishedLegIds.add(leg.getLegId());
-            if (finishedLegIds.size() > settings.finishedLegCapacity()) {
-                finishedLegIds.removeFirst();
+            LegRecord legRecord = leg.createLegRecord();
+            recordsByFinishedLeg.put(leg.getLegId(), legRecord == null ? ByteString.EMPTY : legRecord.toByteString());
+            if (recordsByFinishedLeg.size() > settings.finishedLegCapacity()) {
+                recordsByFinishedLeg.pollFirstEntry();
             }
             listener.onLegFinished(leg.createRecord());
         }
@@ -329,7 +354,8 @@ public final class TrunkClient {
 
     private void sendUnconfirmedSignals(TrunkLeg leg, String nodeId) {
         leg.lastNodeId = nodeId;
-        for (Signal signal : leg.unconfirmedSignals) {
+        for (TrunkLeg.UnconfirmedSignal unconfirmed : leg.unconfirmedSignals) {
+            Signal signal = unconfirmed.signal();
             links.obtainBatch(nodeId)
                     .addSignals(
                             signal.getCallId().equals(leg.getCallId())

@@ -25,7 +25,7 @@ final class TrunkInstance {
     private final long startMicros;
     private long nextScanUptimeMicros;
     private long confirmedThroughUptimeMicros;
-    private long allConfirmedThroughUptimeMicros;
+
     private long othersConfirmedThroughUptimeMicros;
 
     TrunkInstance(Scheduler scheduler, long instanceId, Collection<TrunkLeg> unconfirmedLegs) {
@@ -51,13 +51,7 @@ final class TrunkInstance {
                 && (context.getInstanceId() != instanceId || createdAtMicros <= context.getPreviousContactEndMicros());
     }
 
-    /** Returns the upper bound of the cluster's time minus the monotonic time that {@code request} gives, or {@link Long#MAX_VALUE}. */
-    long getMaxClusterOffsetMicros(ProgressRequest request) {
-        boolean known = request.getMaxStartMicros() != 0 && request.getInstanceId() == instanceId;
-        return known ? request.getMaxStartMicros() - startMicros : Long.MAX_VALUE;
-    }
-
-    ProgressReport createReport(ProgressRequest request, List<TrunkLeg> requestedLegs) {
+    ProgressReport.Builder createReport(ProgressRequest request, List<TrunkLeg> requestedLegs) {
         long uptimeMicros = getUptimeMicros();
         if (uptimeMicros >= nextScanUptimeMicros) {
             scanUnconfirmedLegs(uptimeMicros);
@@ -66,33 +60,26 @@ final class TrunkInstance {
                 .setRequest(request)
                 .setInstanceId(instanceId)
                 .setUptimeMicros(uptimeMicros)
-                .setAnySignalAgeMicros(uptimeMicros - allConfirmedThroughUptimeMicros)
                 .setSignalAgeMicros(uptimeMicros - confirmedThroughUptimeMicros);
         if (request.getLegIdsCount() == 0 && !delayedLegHashes.isEmpty()) {
             report.addAllDelayedLegHashes(delayedLegHashes)
                     .setOtherSignalAgeMicros(uptimeMicros - othersConfirmedThroughUptimeMicros);
         }
         for (TrunkLeg leg : requestedLegs) {
-            long wallMicros = leg.getTimeMicros(startMicros + uptimeMicros);
-            report.putSignalAgeMicrosByLeg(leg.getLegId(), wallMicros - leg.getConfirmedThroughMicros(wallMicros));
-            report.putAnySignalAgeMicrosByLeg(leg.getLegId(), wallMicros - leg.getOldestUnconfirmedMicros(wallMicros));
+            report.putSignalAgeMicrosByLeg(leg.getLegId(), leg.getSignalAgeMicros(startMicros + uptimeMicros));
             report.putSentDigitCountByLeg(leg.getLegId(), leg.getSentDigitCount());
-            report.putDigitAgeMicrosByLeg(leg.getLegId(), leg.getDigitAgeMicros(wallMicros));
         }
-        return report.build();
+        return report;
     }
 
     private void scanUnconfirmedLegs(long uptimeMicros) {
         long maxAgeMicros = 0;
-        long maxAgeOfAnyTypeMicros = 0;
+
         long maxOtherAgeMicros = 0;
         delayedLegHashes.clear();
         for (TrunkLeg leg : unconfirmedLegs) {
-            long legMicros = leg.getTimeMicros(startMicros + uptimeMicros);
-            long ageMicros = legMicros - leg.getConfirmedThroughMicros(legMicros);
+            long ageMicros = leg.getSignalAgeMicros(startMicros + uptimeMicros);
             maxAgeMicros = Math.max(maxAgeMicros, ageMicros);
-            maxAgeOfAnyTypeMicros =
-                    Math.max(maxAgeOfAnyTypeMicros, legMicros - leg.getOldestUnconfirmedMicros(legMicros));
             if (ageMicros > MIN_DELAY_MICROS && delayedLegHashes.size() < Trunks.MAX_DELAYED_LEG_COUNT) {
                 delayedLegHashes.add(leg.getLegId().hashCode());
             } else {
@@ -100,7 +87,7 @@ final class TrunkInstance {
             }
         }
         confirmedThroughUptimeMicros = uptimeMicros - maxAgeMicros;
-        allConfirmedThroughUptimeMicros = uptimeMicros - maxAgeOfAnyTypeMicros;
+
         othersConfirmedThroughUptimeMicros = uptimeMicros - maxOtherAgeMicros;
         nextScanUptimeMicros = uptimeMicros + SCAN_INTERVAL_MICROS;
     }

@@ -2,13 +2,12 @@ package io.callswitch.phones;
 
 import io.callswitch.protocol.CallIds;
 import io.callswitch.protocol.proto.Directive;
+import io.callswitch.protocol.proto.LegRecord;
 import io.callswitch.protocol.proto.Signal;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.EnumSet;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -17,13 +16,14 @@ import org.jspecify.annotations.Nullable;
 public final class TrunkLeg {
     private static final String MASKED_DIGIT = "X";
 
-    /** The error of a key's cluster time that the owner allows for when it compares that time with the end of a masking. */
-    private static final long MAX_CLUSTER_TIME_ERROR_MICROS = 1_000_000;
+    private static final int MAX_RECORDED_SIGNAL_COUNT = 64;
 
-    private static final Set<Signal.Type> BILLED_TYPES =
-            EnumSet.of(Signal.Type.ANSWER, Signal.Type.HOLD, Signal.Type.UNHOLD, Signal.Type.HANGUP);
+    private static final Set<Signal.Type> BILLED_TYPES = EnumSet.of(
+            Signal.Type.RINGING, Signal.Type.ANSWER, Signal.Type.HOLD, Signal.Type.UNHOLD, Signal.Type.HANGUP);
 
-    final Queue<Signal> unconfirmedSignals = new ArrayDeque<>(2);
+    /** In the order of their numbers. */
+    final Queue<UnconfirmedSignal> unconfirmedSignals = new ArrayDeque<>(2);
+
     String lastNodeId = "";
     long lastSendMicros;
     long probeAtMicros;
@@ -32,7 +32,10 @@ public final class TrunkLeg {
 
     private final String legId;
     private final List<String> playbackIds = new ArrayList<>();
-    private final Map<Long, WithheldDigit> withheldDigitsBySequence = new HashMap<>();
+    private final List<Signal> billedSignals = new ArrayList<>(0);
+    private final DirectiveHistory directiveHistory = new DirectiveHistory();
+    private long omittedSignalSequence;
+    private boolean hadPhone;
     private String callId;
     private @Nullable Directive directive;
     private boolean released;
@@ -41,12 +44,6 @@ public final class TrunkLeg {
     private long hungUpAtMicros;
     private long releasedAtMicros;
     private String heardDigits = "";
-
-    /** The leg's time minus the monotonic time. */
-    private long clockOffsetMicros = Long.MIN_VALUE;
-
-    /** The offset of the first directive or the last billed signal. A lower {@code clockOffsetMicros} would shorten the bill. */
-    private long minClockOffsetMicros = Long.MIN_VALUE;
 
     TrunkLeg(String callId, String legId) {
         this.callId = callId;
@@ -86,54 +83,26 @@ public final class TrunkLeg {
                 .toList();
     }
 
-    void raiseMinTime(long minTimeMicros, long monotonicMicros) {
-        minClockOffsetMicros = Math.max(minClockOffsetMicros, minTimeMicros - monotonicMicros);
-    }
-
-    /**
-     * Returns the leg's time at {@code monotonicMicros}. It follows {@code wallMicros} unless that is known to be ahead. It moves
-     * back only as far as the cluster's time, and not while the age of an unconfirmed signal depends on it.
-     */
-    long updateClock(long wallMicros, ClusterTimeEstimator clusterTime, long monotonicMicros) {
-        long clusterMicros = clusterTime.toClusterMicros(monotonicMicros);
-        if (clusterMicros != 0 && unconfirmedSignals.isEmpty()) {
-            clockOffsetMicros = Math.min(clockOffsetMicros, clusterMicros - monotonicMicros);
-        }
-        long wallOffsetMicros = clusterTime.correctFastClock(wallMicros, monotonicMicros) - monotonicMicros;
-        clockOffsetMicros = Math.max(clockOffsetMicros, Math.max(minClockOffsetMicros, wallOffsetMicros));
-        return getTimeMicros(monotonicMicros);
-    }
-
-    long getTimeMicros(long monotonicMicros) {
-        return monotonicMicros + clockOffsetMicros;
-    }
-
     int getShard() {
         return CallIds.parseShard(callId);
     }
 
-    /** Returns the time of the oldest unconfirmed signal that affects the bill, at most {@code wallMicros}. */
-    long getConfirmedThroughMicros(long wallMicros) {
-        return findOldestUnconfirmedMicros(BILLED_TYPES, wallMicros);
+    /** Returns how long before {@code monotonicMicros} the oldest unconfirmed signal was submitted, or 0. */
+    long getSignalAgeMicros(long monotonicMicros) {
+        UnconfirmedSignal oldest = unconfirmedSignals.peek();
+        return oldest == null ? 0 : monotonicMicros - oldest.submittedAtMicros();
     }
 
-    /** Returns the time of the oldest unconfirmed signal of any type, at most {@code wallMicros}. */
-    long getOldestUnconfirmedMicros(long wallMicros) {
-        Signal oldest = unconfirmedSignals.peek();
-        return oldest == null ? wallMicros : Math.min(wallMicros, oldest.getOccurredAtMicros());
-    }
-
-    long getDigitAgeMicros(long wallMicros) {
-        return wallMicros - findOldestUnconfirmedMicros(Set.of(Signal.Type.DTMF), wallMicros);
-    }
-
-    private long findOldestUnconfirmedMicros(Set<Signal.Type> types, long wallMicros) {
-        for (Signal signal : unconfirmedSignals) {
-            if (types.contains(signal.getType())) {
-                return Math.min(wallMicros, signal.getOccurredAtMicros());
-            }
-        }
-        return wallMicros;
+    /** Returns null if this process has seen nothing of the leg but its release, because an earlier process may have had the phone. */
+    @Nullable
+    LegRecord createLegRecord() {
+        return hadPhone
+                ? LegRecord.newBuilder()
+                        .addAllSignals(billedSignals)
+                        .setOmittedSignalSequence(omittedSignalSequence)
+                        .setReleasedAtMicros(releasedAtMicros)
+                        .build()
+                : null;
     }
 
     long getSentDigitCount() {
@@ -145,7 +114,7 @@ public final class TrunkLeg {
     }
 
     /** Returns false if {@code candidate} is out of date. A release is final, and after a recovery it may have a lower version. */
-    boolean applyDirective(Directive candidate, long wallMicros) {
+    boolean applyDirective(Directive candidate, long clusterMicros, long monotonicMicros) {
         if (isReleased()
                 || (candidate.getState() != Directive.State.RELEASE && candidate.getVersion() <= getAppliedVersion())) {
             return false;
@@ -161,87 +130,57 @@ public final class TrunkLeg {
         directive = candidate;
         released = candidate.getState() == Directive.State.RELEASE;
         if (released) {
-            releasedAtMicros = wallMicros;
+            releasedAtMicros = clusterMicros;
+        } else {
+            hadPhone = true;
+            directiveHistory.addDirective(candidate.getVersion(), monotonicMicros);
         }
         callId = candidate.getCallId();
         lastSignalSequence = Math.max(lastSignalSequence, candidate.getLastSignalSequence());
         return true;
     }
 
-    /**
-     * Restores the withheld key of an unconfirmed signal, and returns that signal. Returns null if it withholds none. Discards the
-     * key instead if {@code clusterOffsetMicros}, which is that of the owner's request, shows that the cluster's clock may have
-     * stepped back: the owner has then compared times from both sides of the step.
-     */
-    @Nullable
-    Signal unmaskSignal(long signalSequence, long clusterOffsetMicros) {
-        WithheldDigit withheld = withheldDigitsBySequence.remove(signalSequence);
-        if (withheld == null) {
-            return null;
-        }
-        String digit = withheld.clusterOffsetMicros() - clusterOffsetMicros > MAX_CLUSTER_TIME_ERROR_MICROS
-                ? MASKED_DIGIT
-                : withheld.digit();
-        Signal unmasked = null;
-        for (int count = unconfirmedSignals.size(); count > 0; count--) {
-            Signal signal = unconfirmedSignals.remove();
-            if (signal.getSignalSequence() == signalSequence) {
-                signal = signal.toBuilder().setDigit(digit).clearDigitWithheld().build();
-                unmasked = signal;
-            }
-            unconfirmedSignals.add(signal);
-        }
-        return unmasked;
-    }
-
-    /** Removes and returns the oldest unconfirmed signal. */
-    Signal confirmOldestSignal() {
-        Signal signal = unconfirmedSignals.remove();
-        withheldDigitsBySequence.remove(signal.getSignalSequence());
-        return signal;
-    }
-
-    /** A time in {@code builder} is on the wall clock. It is moved back by that clock's lead over the leg's. */
-    Signal addSignal(Signal.Builder builder, long wallMicros, ClusterTimeEstimator clusterTime, long monotonicMicros) {
-        long clusterMicros = clusterTime.toClusterMicros(monotonicMicros);
-        long legMicros = updateClock(wallMicros, clusterTime, monotonicMicros);
-        long ageMicros = 0;
-        if (builder.getOccurredAtMicros() == 0) {
-            builder.setOccurredAtMicros(legMicros);
-        } else {
-            ageMicros = Math.max(0, wallMicros - builder.getOccurredAtMicros());
-            builder.setOccurredAtMicros(builder.getOccurredAtMicros() - Math.max(0, wallMicros - legMicros));
-        }
-        if (clusterMicros != 0) {
-            builder.setClusterTimeMicros(clusterMicros - ageMicros);
-        }
-        if (builder.getType() == Signal.Type.RINGING || BILLED_TYPES.contains(builder.getType())) {
-            minClockOffsetMicros = clockOffsetMicros;
-        }
+    /** Adds a signal that began {@code ageMicros} before the present, which is {@code clusterMicros} and {@code monotonicMicros}. */
+    Signal addSignal(Signal.Builder builder, long ageMicros, long clusterMicros, long monotonicMicros) {
         if (directive != null
-                && !builder.getDigit().isEmpty()
                 && directive.getMaskDigits()
+                && !builder.getDigit().isEmpty()
                 && Character.isDigit(builder.getDigit().charAt(0))) {
-            withheldDigitsBySequence.put(
-                    lastSignalSequence + 1, new WithheldDigit(builder.getDigit(), clusterMicros - monotonicMicros));
-            builder.setDigit(MASKED_DIGIT).setDigitWithheld(true);
-        } else {
-            builder.clearDigitWithheld();
-        }
-        if (builder.getType() == Signal.Type.ANSWER && answeredAtMicros == 0 && hungUpAtMicros == 0) {
-            answeredAtMicros = builder.getOccurredAtMicros();
-        }
-        if (builder.getType() == Signal.Type.HANGUP && hungUpAtMicros == 0) {
-            hungUpAtMicros = builder.getOccurredAtMicros();
+            builder.setDigit(MASKED_DIGIT);
         }
         Signal signal = builder.setCallId(callId)
                 .setLegId(legId)
                 .setSignalSequence(++lastSignalSequence)
+                .setOccurredAtMicros(clusterMicros - ageMicros)
+                .setAppliedVersion(directiveHistory.findVersion(monotonicMicros - ageMicros))
                 .build();
-        unconfirmedSignals.add(signal);
+        hadPhone = true;
+        if (BILLED_TYPES.contains(signal.getType())) {
+            recordBilledSignal(signal);
+        }
+        unconfirmedSignals.add(new UnconfirmedSignal(signal, monotonicMicros));
         return signal;
     }
 
-    /** {@code clusterOffsetMicros} is the estimated cluster time minus the monotonic time when {@code digit} was typed. */
-    private record WithheldDigit(String digit, long clusterOffsetMicros) {}
+    private void recordBilledSignal(Signal signal) {
+        if (signal.getType() == Signal.Type.ANSWER && answeredAtMicros == 0 && hungUpAtMicros == 0) {
+            answeredAtMicros = signal.getOccurredAtMicros();
+        }
+        if (signal.getType() == Signal.Type.HANGUP && hungUpAtMicros == 0) {
+            hungUpAtMicros = signal.getOccurredAtMicros();
+        }
+        if (billedSignals.size() == MAX_RECORDED_SIGNAL_COUNT) {
+            omittedSignalSequence = billedSignals.removeFirst().getSignalSequence();
+        }
+        billedSignals.add(Signal.newBuilder()
+                .setSignalSequence(signal.getSignalSequence())
+                .setType(signal.getType())
+                .setOccurredAtMicros(signal.getOccurredAtMicros())
+                .setCause(signal.getCause())
+                .setAppliedVersion(signal.getAppliedVersion())
+                .build());
+    }
+
+    /** {@code submittedAtMicros} is on the monotonic clock. */
+    record UnconfirmedSignal(Signal signal, long submittedAtMicros) {}
 }

@@ -6,7 +6,7 @@ package io.callswitch.phones;
  * @param resendIntervalMicros how long a signal waits for its confirmation before it is sent again
  * @param probeIntervalMicros how often the trunk asks whether a leg still exists, in case it has missed the release
  * @param ackDelayMicros how long the acknowledgment of a directive waits for others
- * @param finishedLegCapacity how many finished legs the trunk remembers, so that a late directive does not ring them again
+ * @param finishedLegCapacity how many finished legs the trunk remembers, so that a late directive does not ring them again and their bills can be corrected
  */
 public record TrunkSettings(
         long heartbeatIntervalMicros,

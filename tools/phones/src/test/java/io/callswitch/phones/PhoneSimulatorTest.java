@@ -165,6 +165,45 @@ class PhoneSimulatorTest {
         assertThat(signals).extracting(Signal::getDigit).containsExactly("X", "#");
     }
 
+    @Test
+    void statesTheVersionAndClusterTimeAtWhichSignalBegan() {
+        var machine = simulation.getMachine("trunk:simulator");
+        machine.jumpWallClock(-60_000_000);
+        sendMessage(TrunkMessage.newBuilder()
+                .addDirectives(createDirective(1, Directive.State.CONNECT)
+                        .setCreatedAtMicros(100_000_000)
+                        .build()
+                        .toByteString())
+                .setDirectiveContext(DirectiveContext.newBuilder().setTimeMicros(100_000_000)));
+        long beganAtMicros = machine.getWallMicros();
+        simulation.runFor(1_000_000);
+        sendDirective(createDirective(2, Directive.State.CONNECT));
+        TrunkLeg leg = trunk.getLeg(LEG_ID);
+        Signal speech = trunk.sendSignal(
+                leg, Signal.newBuilder().setType(Signal.Type.SPEECH).setOccurredAtMicros(beganAtMicros));
+        Signal key = trunk.sendSignal(leg, Signal.newBuilder().setType(Signal.Type.DTMF));
+
+        assertThat(List.of(speech, key)).extracting(Signal::getAppliedVersion).containsExactly(1L, 2L);
+        assertThat(speech.getOccurredAtMicros()).isBetween(100_000_000L, 100_050_000L);
+        assertThat(key.getOccurredAtMicros() - speech.getOccurredAtMicros()).isEqualTo(1_050_000);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"64,0", "70,6"})
+    void recordsTheLatestBilledSignalsAndNamesTheLastOmittedOne(int signalCount, long expectedOmittedSequence) {
+        sendDirective(createDirective(1, Directive.State.CONNECT));
+        TrunkLeg leg = trunk.getLeg(LEG_ID);
+        for (int index = 0; index < signalCount; index++) {
+            trunk.sendSignal(leg, Signal.newBuilder().setType(Signal.Type.HOLD));
+        }
+        trunk.sendSignal(leg, Signal.newBuilder().setType(Signal.Type.DTMF).setDigit("4"));
+
+        assertThat(leg.createLegRecord().getSignalsList())
+                .hasSize(64)
+                .allMatch(signal -> signal.getDigit().isEmpty());
+        assertThat(leg.createLegRecord().getOmittedSignalSequence()).isEqualTo(expectedOmittedSequence);
+    }
+
     private static Directive.Builder createDirective(long version, Directive.State state) {
         return Directive.newBuilder()
                 .setCallId("c0-1")

@@ -8,6 +8,7 @@ import io.callswitch.protocol.proto.Event;
 import io.callswitch.protocol.proto.EventType;
 import io.callswitch.protocol.proto.Signal;
 import io.callswitch.protocol.proto.TrunkMessage;
+import io.callswitch.testkit.MessageInterceptor;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
@@ -36,7 +37,7 @@ class MaskingScenariosTest {
 
     @ParameterizedTest
     @ValueSource(longs = {-60_000, -5000, 0, 5000, 60_000})
-    void masksExactlyTheInputBeforeStopGather(long clockErrorMillis) {
+    void masksExactlyTheInputBeforeThePhoneReceivesStopGather(long clockErrorMillis) {
         stepTrunkClock(clockErrorMillis);
         scenario.simulation.getNetwork().isolate(TRUNK_ID);
         startGather(SENSITIVE_GATHER);
@@ -45,10 +46,12 @@ class MaskingScenariosTest {
         scenario.sendLegCommand(caller.getCallId(), "stop_gather", caller.getLegId());
         startGather("'max_digits':1");
         runMillis(6000);
-        typeKeys("7");
+        typeKeys("5");
         healCut();
+        typeKeys("7");
+        runMillis(100);
 
-        assertThat(joinTexts(EventType.DTMF_RECEIVED)).isEqualTo("XXXX7");
+        assertThat(joinTexts(EventType.DTMF_RECEIVED)).isEqualTo("XXXXX7");
         assertThat(joinTexts(EventType.SPEECH_TRANSCRIBED)).isEqualTo("X");
         assertThat(listGatheredDigits()).containsExactly("", "7");
         stepTrunkClock(-clockErrorMillis);
@@ -80,21 +83,24 @@ class MaskingScenariosTest {
     @ValueSource(longs = {-5000, -700, 0, 5000})
     void gathersExactlyTheKeysAfterItsStart(long clockErrorMillis) {
         stepTrunkClock(clockErrorMillis);
-        scenario.simulation.getNetwork().isolate(TRUNK_ID);
+        MessageInterceptor dropSignals =
+                envelope -> !(envelope.message() instanceof TrunkMessage message && message.getSignalsCount() > 0);
+        scenario.simulation.getNetwork().addInterceptor(dropSignals);
         typeKeys("#");
         runMillis(300);
         startGather(SENSITIVE_GATHER + ",'timeout_ms':3000");
         typeKeys("4111#");
         runMillis(6000);
-        healCut();
+        scenario.simulation.getNetwork().removeInterceptor(dropSignals);
+        runMillis(3000);
 
-        assertThat(joinTexts(EventType.DTMF_RECEIVED)).isEqualTo("#XXXX#");
+        assertThat(joinTexts(EventType.DTMF_RECEIVED)).isEqualTo("XXXXX#");
         assertThat(listGatheredDigits()).containsExactly("XXXX");
         stepTrunkClock(-clockErrorMillis);
     }
 
     @Test
-    void transmitsOnlyTheDigitsThatFollowMasking() {
+    void masksCardNumberWhosePhoneNeverReceivedThePlainGather() {
         Set<String> transmittedDigits = new HashSet<>();
         scenario.simulation.getNetwork().addInterceptor(envelope -> {
             if (envelope.message() instanceof TrunkMessage message) {
@@ -103,18 +109,32 @@ class MaskingScenariosTest {
             return true;
         });
         startGather(SENSITIVE_GATHER);
-        typeKeys("98");
+        typeKeys("41");
         scenario.simulation.getNetwork().isolate(TRUNK_ID);
-        typeKeys("76");
+        typeKeys("11223");
+        runMillis(3000);
         scenario.sendLegCommand(caller.getCallId(), "stop_gather", caller.getLegId());
-        startGather("'max_digits':4,'terminator':'0'");
-        runMillis(2000);
-        typeKeys("120");
+        startGather("'max_digits':2");
+        runMillis(4000);
+        typeKeys("344556678");
         healCut();
+        typeKeys("90");
+        runMillis(100);
 
-        assertThat(listGatheredDigits().getLast()).isEqualTo("12");
-        assertThat(joinTexts(EventType.DTMF_RECEIVED)).isEqualTo("XXXX120");
-        assertThat(transmittedDigits).containsExactlyInAnyOrder("X", "1", "2", "0");
+        assertThat(joinTexts(EventType.DTMF_RECEIVED)).isEqualTo("X".repeat(16) + "90");
+        assertThat(listGatheredDigits()).containsExactly("XX", "90");
+        assertThat(transmittedDigits).containsExactlyInAnyOrder("X", "9", "0");
+    }
+
+    @Test
+    void gathersKeysThatFollowTheEndOfMaskingAtOnce() {
+        startGather(SENSITIVE_GATHER + ",'timeout_ms':1000");
+        runMillis(6000);
+        startGather("'max_digits':8,'terminator':'#'");
+        typeKeys("1234#");
+        runMillis(100);
+
+        assertThat(listGatheredDigits()).containsExactly("", "1234");
     }
 
     @Test
@@ -127,7 +147,7 @@ class MaskingScenariosTest {
         typeKeys("9876#");
         healCut();
 
-        assertThat(joinTexts(EventType.DTMF_RECEIVED)).isEqualTo("XXXX#XXXX#");
+        assertThat(joinTexts(EventType.DTMF_RECEIVED)).isEqualTo("XXXX#XXXXX");
     }
 
     @ParameterizedTest

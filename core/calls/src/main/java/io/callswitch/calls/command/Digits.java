@@ -12,14 +12,12 @@ import io.callswitch.calls.WireLeg;
 import io.callswitch.calls.encoding.EventDraft;
 import io.callswitch.calls.encoding.EventPayload;
 import io.callswitch.calls.hangup.EndTime;
-import io.callswitch.calls.signal.InputTime;
-import io.callswitch.calls.signal.SignalTime;
+import io.callswitch.calls.legacy.TimedInput;
 import io.callswitch.protocol.Trunks;
 import io.callswitch.protocol.proto.Command;
 import io.callswitch.protocol.proto.Event.Reason;
 import io.callswitch.protocol.proto.EventType;
 import io.callswitch.protocol.proto.Gather;
-import io.callswitch.protocol.proto.Signal;
 import java.util.concurrent.TimeUnit;
 
 /** Sends DTMF digits, and gathers received ones. */
@@ -44,11 +42,6 @@ public final class Digits {
         return Math.max(0, leg.getSentDigitCount() + digits.length() - CallReducer.RETAINED_SENT_DIGIT_COUNT);
     }
 
-    /** Returns whether {@code leg} is masked, or was at any time since {@code timeMicros}. */
-    public static boolean wasMaskedSince(WireLeg leg, long timeMicros) {
-        return leg.isMasked() || Math.max(leg.getUnmaskedAtMicros(), leg.getMaskingEndedAtMicros()) >= timeMicros;
-    }
-
     public static void sendDigits(CallEditor editor, Command command) {
         WireLeg leg = Calls.requireLeg(editor.getCall(), command.getLegId());
         editor.emitResult(
@@ -67,20 +60,22 @@ public final class Digits {
             editor.emitEvent(createClosingEvent(leg, Reason.STOPPED));
         }
         int timeoutMillis = command.getTimeoutMs() == 0 ? DEFAULT_GATHER_TIMEOUT_MILLIS : command.getTimeoutMs();
-        Gather gather = Gather.newBuilder()
+        Gather.Builder gather = Gather.newBuilder()
                 .setGatherId(editor.formatNextEventId('g'))
                 .setMaxDigits(command.getMaxDigits())
                 .setTerminator(command.getTerminator())
                 .setSensitive(command.getSensitive())
-                .setStartedAtMicros(editor.getNowMicros())
-                .setEarlierKeysApplied(hasAppliedEarlierKeys(editor, leg, command.getSensitive()))
                 .setInterDigitTimeoutMs(command.getInterDigitTimeoutMs())
-                .setDeadlineMicros(editor.getNowMicros() + TimeUnit.MILLISECONDS.toMicros(timeoutMillis))
-                .build();
+                .setDeadlineMicros(editor.getNowMicros() + TimeUnit.MILLISECONDS.toMicros(timeoutMillis));
+        if (editor.canWriteFormat4()) {
+            gather.setStartVersion(editor.getCall().getDirectiveVersion() + 1);
+        } else {
+            TimedInput.startGather(gather, leg, editor.getNowMicros());
+        }
         editor.emitResult(
                         command,
                         createLegEvent(EventType.GATHER_STARTED, leg.getLegId())
-                                .setPayload(EventPayload.ofGather(gather)))
+                                .setPayload(EventPayload.ofGather(gather.build())))
                 .setGatherId(gather.getGatherId());
         CallSize.requireWithinLimits(editor.getCall());
     }
@@ -94,119 +89,22 @@ public final class Digits {
         editor.emitResult(command, createClosingEvent(leg, Reason.STOPPED));
     }
 
-    /** Masks a sensitive digit that a trunk sent in clear, as it does until the gather's directive reaches it. */
-    public static String maskDigit(WireLeg leg, String digit, InputTime time) {
-        if (precedesUnmasking(leg, time)) {
-            return MASK;
-        }
-        Gather gather = leg.getCountingGather();
-        return gather.getSensitive() && !digit.equals(gather.getTerminator()) ? MASK : digit;
-    }
-
-    /**
-     * Returns whether the key that the trunk masked in {@code signal} was typed during a plain gather. Any other key may be meant
-     * for a sensitive gather that the application could not start yet, because the end of the previous one was delayed too.
-     */
-    public static boolean needsWithheldDigit(WireLeg leg, Signal signal, InputTime time) {
-        return signal.getDigitWithheld()
-                && time.clusterMicros() != 0
-                && leg.hasGather()
-                && !leg.isMasked()
-                && time.clusterMicros() >= leg.getGather().getStartedAtMicros()
-                && !isAfterTimeout(leg, time)
-                && !precedesUnmasking(leg, time);
-    }
-
-    public static String maskSpeech(WireLeg leg, String text, InputTime time) {
-        // Unlike a digit, a transcript can follow the key that ended the masking although it occurred earlier.
-        boolean masked =
-                leg.isMasked() || precedesUnmasking(leg, time) || time.mayPrecede(leg, leg.getMaskingEndedAtMicros());
-        return masked ? MASK : text;
-    }
-
-    /** Returns whether the time at which the owner applies {@code signal}, or a later one of {@code leg}, can change its masking or its gather. */
-    public static boolean dependsOnReceiptTime(WireLeg leg, Signal signal, InputTime time) {
-        return (time.clusterMicros() == 0 || signal.getClusterTimeMicros() == 0)
-                && (signal.getOccurredAtMicros() == 0
-                        || leg.isMasked()
-                        || leg.getUnmaskedAtMicros() != 0
-                        || leg.getMaskingEndedAtMicros() != 0);
-    }
-
-    /** Returns whether a digit belongs to the current gather or masking of {@code leg}. */
-    public static boolean isCounted(WireLeg leg, InputTime time) {
-        return (leg.hasGather() || leg.hasMasking()) && !precedesUnmasking(leg, time) && !precedesGather(leg, time);
-    }
-
-    /**
-     * Returns whether a signal is the first with an impossible time since {@code leg} ran a gather of format 3. A delay can make
-     * a later wrong time possible, and a correction that is taken from a delayed signal includes the delay.
-     */
-    public static boolean revealsUnreliableClock(WireLeg leg, long occurredAtMicros, long nowMicros) {
-        return !leg.hasUnreliableClock()
-                && (leg.getMaskingEndedAtMicros() != 0
-                        || leg.getCountingGather().getStartedAtMicros() != 0)
-                && SignalTime.resolveTime(leg, occurredAtMicros, nowMicros).clockCorrectionMicros()
-                        != leg.getClockCorrectionMicros();
-    }
-
-    /** The manual trunk sends no progress reports, and a slow clock is assumed neither for a {@code sensitive} gather nor against evidence. */
-    private static boolean hasAppliedEarlierKeys(CallEditor editor, WireLeg leg, boolean sensitive) {
-        return !((sensitive || leg.hasVerifiedClock()) && leg.hasTrunk(Trunks.MANUAL))
-                && !editor.mayLackSignals(leg, editor.getNowMicros() - EndTime.MAX_UNCONFIRMED_MICROS);
-    }
-
-    /**
-     * A sensitive gather tolerates no clock skew, because an earlier key would end its masking too soon. Keys arrive in order, so
-     * none precedes the gather once one has counted.
-     */
-    private static boolean precedesGather(WireLeg leg, InputTime time) {
-        Gather gather = leg.getCountingGather();
-        if (gather.getStartedAtMicros() > time.receivedAtMicros()
-                || !gather.getDigits().isEmpty()) {
-            return false;
-        }
-        long leadMicros = gather.getStartedAtMicros() - time.resolveMicros(leg);
-        return leadMicros > SignalTime.MAX_CLOCK_SKEW_MICROS
-                ? !gather.getEarlierKeysApplied()
-                : leadMicros > 0 && gather.getSensitive();
-    }
-
-    /** Returns whether a delayed signal occurred before a command ended the masking. A future time is from a wrong clock. */
-    private static boolean precedesUnmasking(WireLeg leg, InputTime time) {
-        long unmaskedAtMicros = leg.getUnmaskedAtMicros();
-        if (leg.getMaskingEndedAtMicros() != 0) {
-            return time.mayPrecede(leg, unmaskedAtMicros);
-        }
-        // The events of a gather of format 2 must reduce to the same state in every release.
-        return unmaskedAtMicros != 0
-                && unmaskedAtMicros <= time.receivedAtMicros() + SignalTime.MAX_CLOCK_SKEW_MICROS
-                && time.resolveMicros(leg) < unmaskedAtMicros;
-    }
-
     /** Finishes the leg's gather or masking if {@code digit}, whose event is already emitted, completes it. */
-    public static void finishGatherIfComplete(CallEditor editor, String legId, String digit, InputTime time) {
+    public static void finishGatherIfComplete(CallEditor editor, String legId, String digit, long keyMicros) {
         WireLeg leg = Calls.requireLeg(editor.getCall(), legId);
         Gather gather = leg.getCountingGather();
         boolean terminated = digit.equals(gather.getTerminator());
         if (!terminated && gather.getDigits().length() < gather.getMaxDigits()) {
             return;
         }
-        EventDraft event = createClosingEvent(leg, terminated ? Reason.TERMINATOR : Reason.MAX_DIGITS);
-        if (gather.getSensitive() && gather.getStartedAtMicros() != 0) {
-            long keyMicros =
-                    Math.min(Math.max(time.resolveMicros(leg), gather.getStartedAtMicros()), time.receivedAtMicros());
-            event.setPayload(EventPayload.ofGather(
-                    gather.toBuilder().setLastKeyMicros(keyMicros).build()));
-        }
-        editor.emitEvent(event);
+        editor.emitEvent(createClosingEvent(leg, terminated ? Reason.TERMINATOR : Reason.MAX_DIGITS)
+                .setPayload(
+                        EventPayload.ofGather(TimedInput.completeGather(gather, keyMicros, editor.getNowMicros()))));
     }
 
-    /** Returns whether the gather of {@code leg} would have timed out before a signal, had no signal been delayed. */
-    public static boolean isAfterTimeout(WireLeg leg, InputTime time) {
-        Gather gather = leg.getGather();
-        long signalMicros = time.resolveMicros(leg);
-        return CallEngine.isDue(getTimeoutMicros(gather), Math.min(signalMicros, time.receivedAtMicros()));
+    /** Returns whether the gather of {@code leg} would have timed out by {@code timeMicros}, had no signal been delayed. */
+    public static boolean isAfterTimeout(WireLeg leg, long timeMicros) {
+        return CallEngine.isDue(getTimeoutMicros(leg.getGather()), timeMicros);
     }
 
     /** Returns whether {@code call} reaches its maximum duration before the gather of {@code leg} times out. */
@@ -234,24 +132,13 @@ public final class Digits {
 
     /** A timeout before {@code end} has not fired if it waited for the signal or timer that ends {@code leg}. */
     public static void finishGatherAtHangup(CallEditor editor, WireLeg leg, EndTime end) {
-        boolean usesTypingTime = end.micros() < editor.getNowMicros() && mayHaveDelayedKey(editor, leg);
+        boolean usesTypingTime = end.micros() < editor.getNowMicros() && !leg.hasTrunk(Trunks.MANUAL);
         long timeoutMicros = usesTypingTime ? getTimeoutMicros(leg.getGather()) : leg.getGatherDeadlineMicros();
         if (!end.estimated() && timeoutMicros < Math.min(end.micros(), editor.getNowMicros())) {
             expireGather(editor, leg);
         } else {
             editor.emitEvent(createClosingEvent(leg, Reason.HANGUP));
         }
-    }
-
-    /** Returns false if only a clock that may be slow dates the last key of {@code leg} before its receipt. */
-    private static boolean mayHaveDelayedKey(CallEditor editor, WireLeg leg) {
-        if (!leg.hasTrunk(Trunks.MANUAL)) {
-            return true;
-        }
-        Gather gather = leg.getGather();
-        long keyMicros =
-                gather.getTypingDeadlineMicros() - TimeUnit.MILLISECONDS.toMicros(gather.getInterDigitTimeoutMs());
-        return leg.hasVerifiedClock() || editor.mayHaveDelayedSignal(leg, keyMicros);
     }
 
     private static EventDraft createClosingEvent(WireLeg leg, Reason reason) {

@@ -166,7 +166,8 @@ public final class LegCommands {
             throw Calls.createInvalidState("Leg " + leg.getLegId() + " is in state " + formatName(leg.getState())
                     + ", and " + formatName(command.getType()) + " requires " + formatName(expectedState) + ".");
         }
-        editor.emitResult(command, createLegEvent(type, leg.getLegId()));
+        editor.emitResult(
+                command, createLegEvent(type, leg.getLegId()).setRecordsHoldVersion(editor.canWriteFormat4()));
     }
 
     private static long computeDeadline(long nowMicros, int timeoutMillis) {

@@ -6,6 +6,7 @@ import io.callswitch.calls.WireLeg;
 import io.callswitch.calls.encoding.EventDraft;
 import io.callswitch.calls.hangup.EndTime;
 import io.callswitch.calls.join.Customers;
+import io.callswitch.calls.signal.SignalTime;
 import io.callswitch.protocol.proto.Event.Reason;
 import io.callswitch.protocol.proto.QueueStay;
 import java.util.List;
@@ -95,7 +96,10 @@ public final class QueueStays {
         return end != null
                 && !end.estimated()
                 && editor.getCall().hasQueueStay()
-                && end.micros() < getAnsweredAtMicros(editor.getCall().getQueueStay());
+                && end.micros() < getAnsweredAtMicros(editor.getCall().getQueueStay())
+                // An answer that is dated in the future precedes a backward step of the clock.
+                && getAnsweredAtMicros(editor.getCall().getQueueStay())
+                        <= editor.getNowMicros() + SignalTime.MAX_CLOCK_SKEW_MICROS;
     }
 
     /** Returns whether a join continues the stay of {@code other}, and not that of {@code addressed}. */

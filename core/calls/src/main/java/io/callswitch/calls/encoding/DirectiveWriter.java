@@ -34,6 +34,8 @@ public final class DirectiveWriter {
         output.copyField(Directive.ROLE_FIELD_NUMBER, leg, Leg.ROLE_FIELD_NUMBER);
         output.copyField(Directive.SENT_DIGIT_COUNT_FIELD_NUMBER, leg, Leg.SENT_DIGIT_COUNT_FIELD_NUMBER);
         output.copyField(Directive.SENT_DIGITS_FIELD_NUMBER, leg, Leg.SENT_DIGITS_FIELD_NUMBER);
+        output.writeString(
+                Directive.GATHER_ID_FIELD_NUMBER, leg.getCountingGather().getGatherId());
         if (leg.getLastSignalSequence() == 0) {
             output.copyField(Directive.CREATED_AT_MICROS_FIELD_NUMBER, leg, Leg.CREATED_AT_MICROS_FIELD_NUMBER);
         }

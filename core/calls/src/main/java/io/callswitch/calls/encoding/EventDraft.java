@@ -19,6 +19,8 @@ public final class EventDraft {
     private String userData = "";
     private String queue = "";
     private String sourceCallId = "";
+    private String gatherId = "";
+    private boolean recordsHoldVersion;
     private long signalSequence;
     private long stayAnsweredAtMicros;
     private long typedAtMicros;
@@ -72,6 +74,16 @@ public final class EventDraft {
 
     public EventDraft setTypedAt(long timeMicros) {
         typedAtMicros = timeMicros;
+        return this;
+    }
+
+    public EventDraft setGatherId(String newGatherId) {
+        gatherId = newGatherId;
+        return this;
+    }
+
+    public EventDraft setRecordsHoldVersion(boolean records) {
+        recordsHoldVersion = records;
         return this;
     }
 
@@ -147,6 +159,8 @@ public final class EventDraft {
         }
         output.writeFixed64(Event.STAY_ANSWERED_AT_MICROS_FIELD_NUMBER, stayAnsweredAtMicros);
         output.writeFixed64(Event.TYPED_AT_MICROS_FIELD_NUMBER, typedAtMicros);
+        output.writeString(Event.GATHER_ID_FIELD_NUMBER, gatherId);
+        output.writeBoolean(Event.RECORDS_HOLD_VERSION_FIELD_NUMBER, recordsHoldVersion);
         return new WireEvent(output.wrapMessage(output.endContent(start), WireEvent.LAST_FIELD), type, legId);
     }
 

@@ -107,8 +107,12 @@ public record LegPatch(WireLeg leg, WireEditor editor) {
         editor.setVarint(Leg.CLOCK_UNRELIABLE_FIELD_NUMBER, 1);
     }
 
-    public void markClockVerified() {
-        editor.setVarint(Leg.CLOCK_VERIFIED_FIELD_NUMBER, 1);
+    public void setUnmaskedVersion(long version) {
+        editor.setVarint(Leg.UNMASKED_VERSION_FIELD_NUMBER, version);
+    }
+
+    public void setHoldCommandVersion(long version) {
+        editor.setVarint(Leg.HOLD_COMMAND_VERSION_FIELD_NUMBER, version);
     }
 
     public void finishLeg() {

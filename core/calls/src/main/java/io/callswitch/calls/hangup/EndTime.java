@@ -17,13 +17,6 @@ public record EndTime(long micros, boolean estimated) {
     /** Exceeds the age of a healthy trunk's progress, and leaves 300 ms of a bill's 1 s tolerance to the clocks. */
     public static final long MAX_UNCONFIRMED_MICROS = 700_000;
 
-    /** Returns the legs whose bills would be estimates if a command released them now, or that may lack a signal before {@code timeMicros}. */
-    public static List<WireLeg> listUnconfirmedLegs(WireCall call, long timeMicros, CallContext context) {
-        var now = new EndTime(context.getNowMicros(), false);
-        return Calls.filterLegs(
-                call.getLegs(), leg -> !now.isConfirmed(leg, context) || context.mayLackSignals(leg, timeMicros));
-    }
-
     /** Returns whether the ring timer of {@code leg} can fire with no signal lost and no estimate. */
     public static boolean isRingDeadlineConfirmed(WireLeg leg, CallContext context) {
         var deadline = new EndTime(leg.getRingDeadlineMicros(), false);
@@ -63,7 +56,7 @@ public record EndTime(long micros, boolean estimated) {
     }
 
     public static EndTime estimateEnd(WireLeg leg, CallContext context) {
-        return new EndTime(Math.max(context.getLastLiveMicros(leg), leg.getLastActivityMicros()), true);
+        return new EndTime(Math.max(context.getWatermarkMicros(leg), leg.getLastActivityMicros()), true);
     }
 
     /** Returns false if the phone of {@code leg} may have hung up before this time. */

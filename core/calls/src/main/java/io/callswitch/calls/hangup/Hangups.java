@@ -61,6 +61,9 @@ public final class Hangups {
                 || Holds.isSumEstimated(leg, ending.time().micros())
                 || (Releases.isReleasable(editor.getCall(), leg)
                         && editor.isEstimatedThrough(ending.time().micros()));
+        if (estimated) {
+            editor.recordEstimate(leg, ending.time());
+        }
         QueueStays.recordHangup(editor, leg, new EndTime(ending.time().micros(), released && estimated));
         return createLegEvent(EventType.LEG_HANGUP, leg.getLegId())
                 .setPayload(EventPayload.ofBill(
@@ -80,10 +83,10 @@ public final class Hangups {
         long releaseMicros = editor.getReleaseCause().micros();
         if (departureMicros < releaseMicros && departedLegs.stream().anyMatch(WireLeg::isParty)) {
             // The join, split or departure at releaseMicros ran without this hangup, which might have prevented it.
-            editor.limitPartiesLiveMicros(departureMicros);
+            editor.setOvertakenHangup(departureMicros);
         }
-        for (WireLeg leg :
-                Releases.selectLegs(editor.getCall(), departedLegs, editor.getReleaseCause(), editor.getNowMicros())) {
+        for (WireLeg leg : Releases.selectLegs(
+                editor.getCall(), departedLegs, departureMicros, editor.getReleaseCause(), editor.getNowMicros())) {
             if (departureMicros < releaseMicros && editor.hasPendingHangup(leg, releaseMicros)) {
                 // That hangup ends the leg. If it follows departureMicros, it waits for this action.
                 editor.requireSignals(leg, departureMicros);
@@ -96,6 +99,8 @@ public final class Hangups {
         } else {
             QueueStays.closeIfAbandoned(editor);
         }
+        // A leg that this departure has not released ends by a cause of its own.
+        editor.setOvertakenHangup(Long.MAX_VALUE);
     }
 
     /** Returns the policy of the call that a bridge or transfer creates. */

@@ -15,8 +15,13 @@ import java.util.function.Predicate;
 public final class Releases {
     private Releases() {}
 
-    /** Returns the legs of {@code call} that have nobody left to talk to after {@code departedLegs} have hung up at {@code cause}. */
-    static List<WireLeg> selectLegs(WireCall call, List<WireLeg> departedLegs, EndTime cause, long nowMicros) {
+    /**
+     * Returns the legs of {@code call} that have nobody left to talk to after {@code departedLegs} have hung up at {@code departureMicros}.
+     *
+     * @param cause {@code departureMicros}, or a later join, split or departure
+     */
+    static List<WireLeg> selectLegs(
+            WireCall call, List<WireLeg> departedLegs, long departureMicros, EndTime cause, long nowMicros) {
         List<WireLeg> parties = call.listParties();
         List<WireLeg> departedParties = Calls.filterLegs(departedLegs, WireLeg::isParty);
         boolean targetFailed = departedParties.stream().allMatch(WireLeg::isUnansweredTarget);
@@ -24,16 +29,21 @@ public final class Releases {
                 || (targetFailed && call.getReleasePolicy() == ReleasePolicy.RELEASE_IF_ANSWERED);
         boolean continues =
                 keepsParties ? !parties.isEmpty() : canContinue(call, parties, targetFailed, WireLeg::isAnswered);
-        if (continues && (targetFailed || !isAnsweredAfterDeparture(call, parties, cause, nowMicros))) {
+        if (continues
+                && (targetFailed || !isAnsweredAfterDeparture(call, parties, departureMicros, cause, nowMicros))) {
             return List.of();
         }
         return Calls.filterLegs(call.getLegs(), leg -> !leg.isKeptAlone());
     }
 
-    /** Returns whether {@code parties} can continue only because some kept ringing after a hangup at {@code cause}, and answered. */
+    /** Returns whether {@code parties} can continue only because some kept ringing after a delayed hangup, and answered. */
     private static boolean isAnsweredAfterDeparture(
-            WireCall call, List<WireLeg> parties, EndTime cause, long nowMicros) {
-        long raceEndMicros = cause.micros() + SignalTime.MAX_CLOCK_SKEW_MICROS;
+            WireCall call, List<WireLeg> parties, long departureMicros, EndTime cause, long nowMicros) {
+        // If this call had dialed all of them by the hangup, no later action has brought them together.
+        boolean dialedBeforeHangup = parties.stream()
+                .allMatch(leg ->
+                        Calls.hasCreatedLeg(call, leg.getLegId()) && leg.getCreatedAtMicros() <= departureMicros);
+        long raceEndMicros = (dialedBeforeHangup ? departureMicros : cause.micros()) + SignalTime.MAX_CLOCK_SKEW_MICROS;
         if (cause.estimated() || raceEndMicros >= nowMicros) {
             return false;
         }

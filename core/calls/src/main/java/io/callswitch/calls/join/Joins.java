@@ -48,6 +48,7 @@ public final class Joins {
         WireCall attributeSource = merger.toCall();
         Attributes.requireWithinLimit(attributeSource, ErrorCode.INVALID_STATE);
 
+        transition.setJoinSources(addressed, other);
         String targetId = transition.allocateCallId();
         WireCall target =
                 createTarget(targetId, addressed, assignRole(other, command), attributeSource, command, transition);

@@ -169,7 +169,7 @@ public final class Splits {
         List<String> legIds = target.getLegsList().stream().map(Leg::getLegId).toList();
         for (WireLeg leg : sourceEditor.getCall().getLegs()) {
             if (!legIds.contains(leg.getLegId())
-                    && QueueStays.dependsOnLaterSignals(sourceEditor, leg, transition.getLastLiveMicros(leg))) {
+                    && QueueStays.dependsOnLaterSignals(sourceEditor, leg, transition.getWatermarkMicros(leg))) {
                 target.getQueueStayBuilder().setEstimated(true);
             }
         }
@@ -198,7 +198,7 @@ public final class Splits {
 
     private void startMovedCall(CallEditor editor, String newLegId) {
         editor.emitEvent(createFirstEvent().setLegId(newLegId));
-        editor.limitPartiesLiveMicros(sourceEditor.getPartiesLiveMicros());
+        editor.limitPartiesWatermarkMicros(sourceEditor.getPartiesWatermarkMicros());
         continueRecording(editor);
         if (!command.getQueue().isEmpty()) {
             editor.emitEvent(RoutingCommands.prepareEnqueue(editor, command.getQueue(), command.getLegId()));
@@ -207,7 +207,7 @@ public final class Splits {
 
     private void startRemainingCall(CallEditor editor) {
         editor.emitEvent(createFirstEvent());
-        editor.limitPartiesLiveMicros(sourceEditor.getPartiesLiveMicros());
+        editor.limitPartiesWatermarkMicros(sourceEditor.getPartiesWatermarkMicros());
         // A leg that only leaves a conference may return, so that releases nobody.
         if (reason == Reason.BLIND_TRANSFER
                 && !Releases.canContinueAfterTransfer(editor.getCall(), movesParty, movesTarget)) {

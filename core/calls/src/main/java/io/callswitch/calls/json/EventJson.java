@@ -20,7 +20,7 @@ import java.util.List;
 /** Renders the public JSON of events from their encoded form. An instance reuses a buffer, so it is not thread-safe. */
 public final class EventJson {
     /** The highest field number that an event, or a message within one, may have. */
-    public static final int MAX_FIELD_NUMBER = 32;
+    public static final int MAX_FIELD_NUMBER = WireEvent.LAST_FIELD;
 
     private static final int INITIAL_CAPACITY = 2048;
     private static final Event.PayloadCase[] PAYLOAD_CASES = Event.PayloadCase.values();
@@ -97,6 +97,7 @@ public final class EventJson {
             output.writeObject(
                     "call", output.readMessage(event, Event.CALL_CONTEXT_FIELD_NUMBER), CallJson::writeContent);
         }
+        output.writeOptionalString("gather_id", event, Event.GATHER_ID_FIELD_NUMBER);
         output.writeOptionalTime("stay_answered_at", event.getLong(Event.STAY_ANSWERED_AT_MICROS_FIELD_NUMBER));
         output.writeOptionalTime("occurred_at", event.getLong(Event.OCCURRED_AT_MICROS_FIELD_NUMBER));
         output.writeOptionalString("user_data", event, Event.USER_DATA_FIELD_NUMBER);

@@ -109,6 +109,12 @@ final class FieldReader {
         return node == null ? 0 : (int) convertPositiveInteger(field, node, CallLimits.MAX_TIMEOUT_MILLIS);
     }
 
+    /** Returns 0 if {@code field} is absent. */
+    long readPositiveInteger(String field, long maximum) {
+        JsonNode node = readNode(field);
+        return node == null ? 0 : convertPositiveInteger(field, node, maximum);
+    }
+
     long requirePositiveInteger(String field, long maximum) {
         return convertPositiveInteger(field, requireNode(field), maximum);
     }

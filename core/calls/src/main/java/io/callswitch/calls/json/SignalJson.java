@@ -4,6 +4,7 @@ import static io.callswitch.calls.json.RequestJson.createInvalidRequest;
 
 import io.callswitch.calls.CallLimits;
 import io.callswitch.calls.command.Digits;
+import io.callswitch.protocol.CallIds;
 import io.callswitch.protocol.ProblemException;
 import io.callswitch.protocol.proto.Signal;
 import java.time.Duration;
@@ -27,6 +28,12 @@ public final class SignalJson {
         String occurredAt = fields.readName("occurred_at");
         if (!occurredAt.isEmpty()) {
             signal.setOccurredAtMicros(parseTimeMicros(occurredAt));
+        }
+        signal.setCallSequence(fields.readPositiveInteger("sequence", Long.MAX_VALUE));
+        if (signal.getCallSequence() != 0 && CallIds.isConferenceId(callId)) {
+            throw createInvalidRequest(
+                    "sequence counts the events of one call, so the signal must address a call_id, not the conference_id "
+                            + callId + ".");
         }
         switch (signal.getType()) {
             case DTMF -> signal.setDigit(readDigit(fields));

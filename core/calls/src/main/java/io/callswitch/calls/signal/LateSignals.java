@@ -6,8 +6,8 @@ import io.callswitch.calls.Calls;
 import io.callswitch.calls.WireCall;
 import io.callswitch.calls.WireLeg;
 import io.callswitch.calls.command.QueueStays;
+import io.callswitch.calls.encoding.LegPatch;
 import io.callswitch.protocol.Trunks;
-import io.callswitch.protocol.proto.Leg;
 import io.callswitch.protocol.proto.QueueStay;
 import io.callswitch.protocol.proto.Signal;
 
@@ -16,74 +16,66 @@ import io.callswitch.protocol.proto.Signal;
  * counts from its own time in the bill. It changes only fields that no read shows, because gateways never learn of it.
  */
 final class LateSignals {
-    private static final long MAX_VERIFIED_CLOCK_ERROR_MICROS = 500_000;
 
     private LateSignals() {}
 
-    /** Returns whether {@code signal}, which occurred at {@code timeMicros}, precedes the last change of the state of {@code leg}. */
+    /** Returns whether {@code signal}, which occurred at {@code timeMicros}, loses to a command of {@code leg}. */
     static boolean isOvertaken(WireLeg leg, Signal signal, long timeMicros, CallContext context) {
-        long nowMicros = context.getNowMicros();
-        // A shorter delay is a race with the command, or the error of a clock.
-        if (!leg.isAnswered() || timeMicros >= nowMicros - SignalTime.MAX_CLOCK_SKEW_MICROS) {
-            return false;
-        }
-        long changeMicros = getLastChangeMicros(leg, signal);
-        return timeMicros < changeMicros && changeMicros <= nowMicros;
-    }
-
-    /**
-     * Returns whether a signal for which {@link #isOvertaken} holds applies all the same: it fits the state of {@code leg}, and the
-     * owner knows of no delay, so {@code timeMicros} may come from a slow clock.
-     */
-    static boolean mayBePrompt(WireLeg leg, Signal signal, long timeMicros, CallContext context) {
-        Signal.Type applicableType = leg.getState() == Leg.State.HELD ? Signal.Type.UNHOLD : Signal.Type.HOLD;
-        return signal.getType() == applicableType
-                && !leg.hasVerifiedClock()
-                && !context.mayHaveOvertaken(leg, timeMicros, getLastChangeMicros(leg, signal));
-    }
-
-    /** Returns whether {@code signal} shows that the clock of a leg on the manual trunk, which reports no delays, is not slow. */
-    static boolean verifiesClock(WireLeg leg, Signal signal, long nowMicros) {
-        return signal.getClusterTimeMicros() == 0
-                && signal.getType() != Signal.Type.HANGUP
-                && Math.abs(nowMicros - signal.getOccurredAtMicros()) <= MAX_VERIFIED_CLOCK_ERROR_MICROS
-                && !leg.hasVerifiedClock()
-                && leg.hasTrunk(Trunks.MANUAL);
-    }
-
-    private static long getLastChangeMicros(WireLeg leg, Signal signal) {
         return switch (signal.getType()) {
-            case ANSWER -> leg.getAnsweredAtMicros();
-            case HOLD, UNHOLD -> Math.max(getEarliestHoldMicros(leg), Holds.getLastChangeMicros(leg));
-            default -> 0;
+            case ANSWER -> isLate(timeMicros, leg.getAnsweredAtMicros(), context);
+            case HOLD, UNHOLD ->
+                SignalOrder.precedesHoldCommand(leg, signal)
+                        // A command of format 3 stores no version, so the time of a connected trunk decides.
+                        || (leg.getHoldCommandVersion() == 0
+                                && !leg.hasTrunk(Trunks.MANUAL)
+                                && isLate(timeMicros, Holds.getLastChangeMicros(leg), context));
+            default -> false;
         };
     }
 
-    /**
-     * Returns the time from which the phone of {@code leg} may have been answered. The state lacks an answer signal that raced with
-     * an {@code answer} command.
-     */
-    private static long getEarliestHoldMicros(WireLeg leg) {
-        return leg.getAnsweredAtMicros() - SignalTime.MAX_CLOCK_SKEW_MICROS;
+    /** Returns whether a hold or unhold that is not overtaken is dated over 1 s before the last change of {@code leg}, so that its bill is uncertain. */
+    static boolean hasUnknownOrder(WireLeg leg, Signal signal, long timeMicros, CallContext context) {
+        return (signal.getType() == Signal.Type.HOLD || signal.getType() == Signal.Type.UNHOLD)
+                && isLate(
+                        timeMicros,
+                        Math.max(leg.getAnsweredAtMicros(), Holds.getLastChangeMicros(leg))
+                                - SignalTime.MAX_CLOCK_SKEW_MICROS,
+                        context);
+    }
+
+    /** A shorter delay is a race with the change, or the error of a clock. A change in the future precedes a backward step of the clock. */
+    private static boolean isLate(long timeMicros, long changeMicros, CallContext context) {
+        long nowMicros = context.getNowMicros();
+        return timeMicros < changeMicros
+                && changeMicros <= nowMicros
+                && timeMicros < nowMicros - SignalTime.MAX_CLOCK_SKEW_MICROS;
     }
 
     /** Consumes the number of a signal for which {@link #isOvertaken} holds. */
     static void applySignal(CallEditor editor, WireLeg leg, Signal signal, long timeMicros) {
         boolean answer = signal.getType() == Signal.Type.ANSWER;
-
         editor.skipSignal(leg, signal.getSignalSequence(), changes -> {
             if (answer) {
                 changes.setSignaledAnswerMicros(timeMicros);
-            } else if (timeMicros < getEarliestHoldMicros(leg)) {
-                return;
-            } else if (!Holds.precedesRetainedHolds(leg, timeMicros)) {
-                Holds.insertChange(leg, signal.getType() == Signal.Type.HOLD, timeMicros, changes);
             } else {
-                changes.markHoldsIncomplete();
+                billHold(leg, signal.getType() == Signal.Type.HOLD, timeMicros, changes);
             }
         });
         if (answer) {
             shortenWait(editor, leg.getLegId(), timeMicros);
+        }
+    }
+
+    /** The state lacks an answer signal that raced with an {@code answer} command, so a hold may precede the answer by that race. */
+    private static void billHold(WireLeg leg, boolean held, long timeMicros, LegPatch changes) {
+        if (timeMicros >= Holds.getLastChangeMicros(leg)
+                || timeMicros < leg.getAnsweredAtMicros() - SignalTime.MAX_CLOCK_SKEW_MICROS) {
+            return;
+        }
+        if (Holds.precedesRetainedHolds(leg, timeMicros)) {
+            changes.markHoldsIncomplete();
+        } else {
+            Holds.insertChange(leg, held, timeMicros, changes);
         }
     }
 

@@ -23,9 +23,6 @@ public sealed interface SignalResult {
     /** An earlier signal is missing. Do not confirm this one. */
     record Early(long expectedSequence) implements SignalResult {}
 
-    /** The signal needs the key that its trunk has withheld. Ask for that, and do not confirm the signal. */
-    record DigitWithheld() implements SignalResult {}
-
     /** The leg moved to the call {@code callId}. */
     record Forward(String callId) implements SignalResult {}
 

@@ -4,9 +4,9 @@ import io.callswitch.calls.CallLimits;
 import io.callswitch.calls.WireLeg;
 
 /**
- * The time at which a bill counts a signal. A signal occurs after its leg's creation and previous signal, and before its
+ * The time at which a signal counts, for bills and timeouts. A signal occurs after its leg's creation and previous signal, and before its
  * receipt. Any {@code occurred_at} in that interval is used, because an outage can delay a signal. One outside it shows that
- * the trunk's clock is wrong, so the time of receipt replaces it.
+ * its sender's clock is wrong, so the time of receipt replaces it.
  *
  * @param clockCorrectionMicros what to add to the leg's later signals, which preserves the intervals between them
  */
@@ -29,7 +29,7 @@ public record SignalTime(long billedMicros, long clockCorrectionMicros) {
     }
 
     /** Returns the {@code occurred_at} that {@link #resolveTime} bills as the owner's time {@code ownerMicros}. */
-    static long toTrunkMicros(WireLeg leg, long ownerMicros) {
+    public static long toTrunkMicros(WireLeg leg, long ownerMicros) {
         return Math.clamp(ownerMicros - leg.getClockCorrectionMicros(), 1, CallLimits.MAX_TIME_MICROS);
     }
 }

@@ -17,9 +17,9 @@ import io.callswitch.calls.command.Digits;
 import io.callswitch.calls.command.LegCommands;
 import io.callswitch.calls.command.Playbacks;
 import io.callswitch.calls.encoding.EventDraft;
-import io.callswitch.calls.encoding.EventPayload;
 import io.callswitch.calls.hangup.EndTime;
 import io.callswitch.calls.hangup.Hangups;
+import io.callswitch.calls.legacy.TimedInput;
 import io.callswitch.protocol.proto.Bill;
 import io.callswitch.protocol.proto.Event.Reason;
 import io.callswitch.protocol.proto.EventType;
@@ -48,16 +48,13 @@ public final class Signals {
         CallEditor editor = transition.editCall(call);
         long occurredAtMicros = resolveOccurredAt(leg, signal, context.getNowMicros());
         long timeMicros = CallEngine.resolveSignalMicros(leg, signal, context);
-        InputTime inputTime = InputTime.ofSignal(leg, signal, occurredAtMicros, context);
-        if (Digits.needsWithheldDigit(leg, signal, inputTime)) {
-            return new SignalResult.DigitWithheld();
-        }
-        boolean afterTimeout =
-                leg.hasGather() && Digits.isAfterTimeout(leg, inputTime) && !Digits.outlastsCall(call, leg);
+        boolean afterTimeout = leg.hasGather()
+                && Digits.isAfterTimeout(leg, Math.min(timeMicros, context.getNowMicros()))
+                && !Digits.outlastsCall(call, leg);
         boolean changesGather = afterTimeout || (leg.hasGather() && signal.getType() == Signal.Type.DTMF);
         if (signal.getType() == Signal.Type.HANGUP
                 || (changesGather
-                        && followsReleaseTimer(call, leg, signal, inputTime, context)
+                        && followsReleaseTimer(call, signal.getLegId(), timeMicros, context)
                         && canReachOtherTrunks(call, leg, context))) {
             requireEarlierSignals(transition, call, signal.getLegId(), timeMicros);
             expireEarlierTimers(editor, signal.getLegId(), timeMicros, context);
@@ -70,31 +67,42 @@ public final class Signals {
             Digits.expireGather(editor, leg);
             leg = Calls.requireLeg(editor.getCall(), signal.getLegId());
         }
-        boolean precedesCommand = LateSignals.isOvertaken(leg, signal, timeMicros, context);
-        if (precedesCommand && !LateSignals.mayBePrompt(leg, signal, timeMicros, context)) {
+        if (LateSignals.isOvertaken(leg, signal, timeMicros, context)) {
             LateSignals.applySignal(editor, leg, signal, timeMicros);
             return new SignalResult.Skipped(transition.build());
         }
-        EventDraft event = prepareEvent(editor, leg, signal, inputTime);
+        var input =
+                new PhoneInput(leg, signal, TimedInput.ofSignal(leg, signal, occurredAtMicros, context.getNowMicros()));
+        EventDraft event = prepareEvent(editor, input, timeMicros);
         if (event == null) {
             editor.skipSignal(leg, expectedSequence, _ -> {});
-            return new SignalResult.Skipped(transition.build());
+        } else {
+            editor.emitEvent(event.setLegId(signal.getLegId())
+                    .setSignal(expectedSequence, occurredAtMicros, signal.getUserData()));
+            completeSignal(editor, input, timeMicros);
         }
-        editor.emitEvent(event.setLegId(signal.getLegId())
-                .setSignal(expectedSequence, inputTime.occurredAtMicros(), signal.getUserData()));
-        if (signal.getType() == Signal.Type.HANGUP) {
-            Hangups.completeHangup(editor, List.of(leg), Reason.HANGUP);
-        } else if (precedesCommand) {
+        if (LateSignals.hasUnknownOrder(leg, signal, timeMicros, context)) {
             editor.markHoldsIncomplete(signal.getLegId());
-        } else if (signal.getType() == Signal.Type.ANSWER) {
-            LateSignals.shortenWait(editor, signal.getLegId(), timeMicros);
-        } else if (signal.getType() == Signal.Type.DTMF && Digits.isCounted(leg, inputTime)) {
-            Digits.finishGatherIfComplete(editor, signal.getLegId(), signal.getDigit(), inputTime);
         }
-        if (LateSignals.verifiesClock(leg, signal, context.getNowMicros())) {
-            editor.markClockVerified(signal.getLegId());
+        return event == null
+                ? new SignalResult.Skipped(transition.build())
+                : new SignalResult.Applied(transition.build());
+    }
+
+    /** Runs what follows from the event of a signal. */
+    private static void completeSignal(CallEditor editor, PhoneInput input, long timeMicros) {
+        String legId = input.signal().getLegId();
+        switch (input.signal().getType()) {
+            case HANGUP -> Hangups.completeHangup(editor, List.of(input.leg()), Reason.HANGUP);
+            case ANSWER -> LateSignals.shortenWait(editor, legId, timeMicros);
+            case DTMF -> {
+                if (input.isCounted()) {
+                    Digits.finishGatherIfComplete(
+                            editor, legId, input.maskDigit(), input.timed().resolveMicros(input.leg()));
+                }
+            }
+            default -> {}
         }
-        return new SignalResult.Applied(transition.build());
     }
 
     /** Returns the time of {@code signal} on its trunk's clock. A signal with no valid time occurs at {@code nowMicros}. */
@@ -106,23 +114,20 @@ public final class Signals {
     }
 
     /**
-     * Returns whether an overdue release must run before {@code signal}. A signal from before the call's end never waits for a
+     * Returns whether an overdue release must run before a signal of {@code legId} at {@code timeMicros}. A signal from before the call's end never waits for a
      * trunk, because a timeout or command would then overtake the leg's next keys.
      */
-    private static boolean followsReleaseTimer(
-            WireCall call, WireLeg leg, Signal signal, InputTime inputTime, CallContext context) {
-        if (CallEngine.isDue(call.getEndDeadlineMicros(), inputTime.resolveMicros(leg))) {
+    private static boolean followsReleaseTimer(WireCall call, String legId, long timeMicros, CallContext context) {
+        if (CallEngine.isDue(call.getEndDeadlineMicros(), timeMicros)) {
             return true;
         }
-        long timeMicros = CallEngine.resolveSignalMicros(leg, signal, context);
-        if (!CallEngine.hasRingDeadlineBefore(call, timeMicros)
-                || Digits.dependsOnReceiptTime(leg, signal, inputTime)) {
+        if (!CallEngine.hasRingDeadlineBefore(call, timeMicros)) {
             return false;
         }
         var dryRun = new TransitionBuilder(context);
-        dryRun.setSignalingLegId(signal.getLegId());
-        requireEarlierSignals(dryRun, call, signal.getLegId(), timeMicros);
-        expireEarlierTimers(dryRun.editCall(call), signal.getLegId(), timeMicros, context);
+        dryRun.setSignalingLegId(legId);
+        requireEarlierSignals(dryRun, call, legId, timeMicros);
+        expireEarlierTimers(dryRun.editCall(call), legId, timeMicros, context);
         return dryRun.build().unconfirmedLegs().isEmpty();
     }
 
@@ -170,37 +175,21 @@ public final class Signals {
     }
 
     /** Returns the event that {@code signal} maps to, or null if it does not apply to the leg's state. */
-    private static @Nullable EventDraft prepareEvent(
-            CallEditor editor, WireLeg leg, Signal signal, InputTime inputTime) {
-        long occurredAtMicros = inputTime.occurredAtMicros();
+    private static @Nullable EventDraft prepareEvent(CallEditor editor, PhoneInput input, long timeMicros) {
+        WireLeg leg = input.leg();
+        Signal signal = input.signal();
         return switch (signal.getType()) {
             case RINGING -> leg.getState() == Leg.State.CREATED ? createEvent(EventType.LEG_RINGING) : null;
-            case ANSWER ->
-                leg.isAnswered()
-                        ? null
-                        : LegCommands.createAnsweredEvent(
-                                editor.getCall(),
-                                leg,
-                                SignalTime.resolveTime(leg, occurredAtMicros, editor.getNowMicros())
-                                        .billedMicros());
+            case ANSWER -> leg.isAnswered() ? null : LegCommands.createAnsweredEvent(editor.getCall(), leg, timeMicros);
             case HOLD -> leg.getState() == Leg.State.ANSWERED ? createEvent(EventType.LEG_HELD) : null;
             case UNHOLD -> leg.getState() == Leg.State.HELD ? createEvent(EventType.LEG_UNHELD) : null;
-            case DTMF ->
-                Digits.isReceivable(signal.getDigit())
-                        ? createEvent(EventType.DTMF_RECEIVED)
-                                .setPayload(EventPayload.ofText(Digits.maskDigit(leg, signal.getDigit(), inputTime)))
-                                .setTypedAt(leg.hasGather() || leg.hasMasking() ? inputTime.clusterMicros() : 0)
-                        : null;
-            case SPEECH ->
-                createEvent(EventType.SPEECH_TRANSCRIBED)
-                        .setPayload(EventPayload.ofText(Digits.maskSpeech(leg, signal.getText(), inputTime)));
+            case DTMF -> Digits.isReceivable(signal.getDigit()) ? input.createKeyEvent() : null;
+            case SPEECH -> input.createSpeechEvent();
             case PLAYBACK_FINISHED -> preparePlaybackEnd(editor.getCall(), signal);
             case HANGUP -> {
                 boolean hasCause = signal.getCause() > 0 && signal.getCause() <= HangupCause.MAX_CODE;
                 int cause = hasCause ? signal.getCause() : HangupCause.NORMAL_CLEARING.getCode();
-                long endedAtMicros = SignalTime.resolveTime(leg, occurredAtMicros, editor.getNowMicros())
-                        .billedMicros();
-                var time = new EndTime(endedAtMicros, false);
+                var time = new EndTime(timeMicros, false);
                 editor.setReleaseCause(time);
                 yield Hangups.prepareHangup(
                         editor, leg, new Hangups.Ending(Bill.Initiator.PHONE, cause, time), Reason.HANGUP);

@@ -28,6 +28,10 @@ public final class EventMatcher {
     private final Set<String> callDescendants;
     private final Set<String> interactionDescendants;
     private final Set<String> closedCallIds = new HashSet<>();
+
+    /** The followed calls that have an estimated bill. They are never forgotten, because its correction may follow their end. */
+    private final Set<String> estimatedCallIds = new HashSet<>();
+
     private final IndexedField indexedField;
     private Signatures signatures;
 
@@ -92,6 +96,8 @@ public final class EventMatcher {
         }
         if (event.type() == EventType.CALL_ENDED) {
             markClosed(event.call().callId());
+        } else if (event.estimated() && isFollowed(event.call().callId())) {
+            estimatedCallIds.add(event.call().callId());
         }
         boolean added = false;
         for (FilterKeys.Call source : event.sources()) {
@@ -152,9 +158,13 @@ public final class EventMatcher {
     }
 
     private void markClosed(String callId) {
-        if (callDescendants.contains(callId) || interactionDescendants.contains(callId)) {
+        if (isFollowed(callId) && !estimatedCallIds.contains(callId)) {
             closedCallIds.add(callId);
         }
+    }
+
+    private boolean isFollowed(String callId) {
+        return callDescendants.contains(callId) || interactionDescendants.contains(callId);
     }
 
     private static boolean addTargets(Set<String> descendants, FilterKeys event) {

@@ -69,6 +69,7 @@ public final class FilterIndex<T> {
             ofType.forEach(visitor);
         }
         byCallId.visitValues(event, Event.CALL_ID_FIELD_NUMBER, visitor);
+        byCallId.visitValues(event, Event.SOURCE_CALL_ID_FIELD_NUMBER, visitor);
         byInteractionId.visitValues(event, Event.INTERACTION_ID_FIELD_NUMBER, visitor);
         byQueue.visitValues(event, Event.QUEUE_FIELD_NUMBER, visitor);
         byQueue.visitValues(event, Event.OTHER_QUEUE_FIELD_NUMBER, visitor);

@@ -8,8 +8,14 @@ import io.callswitch.protocol.proto.RelatedCall;
 import io.callswitch.protocol.wire.WireMessage;
 import java.util.List;
 
-/** The values of an event that filters match. Only a join or a split has {@code sources} and {@code targets}. */
-public record FilterKeys(EventType type, Call call, List<Call> sources, List<Call> targets) {
+/**
+ * The values of an event that filters match.
+ *
+ * @param sources the calls that a join or a split closes
+ * @param targets the calls that a join or a split creates, or the call of the hangup that a correction replaces
+ * @param estimated whether the event is a hangup that a correction may replace
+ */
+public record FilterKeys(EventType type, Call call, List<Call> sources, List<Call> targets, boolean estimated) {
     /** The values of one call. {@code otherQueue} is usually empty; see {@code Event.other_queue}. */
     public record Call(CallIds ids, List<String> agentIds, String queue, String otherQueue) {
         String callId() {
@@ -44,15 +50,23 @@ public record FilterKeys(EventType type, Call call, List<Call> sources, List<Cal
     }
 
     public static FilterKeys fromEvent(WireMessage event) {
+        EventType type = WireEvent.readType(event);
         return new FilterKeys(
-                WireEvent.readType(event),
-                new Call(
-                        new EncodedIds(event, Event.CALL_ID_FIELD_NUMBER, Event.INTERACTION_ID_FIELD_NUMBER),
-                        event.listStrings(Event.AGENT_IDS_FIELD_NUMBER),
-                        event.getString(Event.QUEUE_FIELD_NUMBER),
-                        event.getString(Event.OTHER_QUEUE_FIELD_NUMBER)),
+                type,
+                readCall(event, Event.CALL_ID_FIELD_NUMBER),
                 event.listElements(Event.SOURCES_FIELD_NUMBER, FilterKeys::readRelatedCall),
-                event.listElements(Event.TARGETS_FIELD_NUMBER, FilterKeys::readRelatedCall));
+                type == EventType.BILL_CORRECTED
+                        ? List.of(readCall(event, Event.SOURCE_CALL_ID_FIELD_NUMBER))
+                        : event.listElements(Event.TARGETS_FIELD_NUMBER, FilterKeys::readRelatedCall),
+                type == EventType.LEG_HANGUP && WireEvent.hasEstimatedBill(event));
+    }
+
+    private static Call readCall(WireMessage event, int callIdField) {
+        return new Call(
+                new EncodedIds(event, callIdField, Event.INTERACTION_ID_FIELD_NUMBER),
+                event.listStrings(Event.AGENT_IDS_FIELD_NUMBER),
+                event.getString(Event.QUEUE_FIELD_NUMBER),
+                event.getString(Event.OTHER_QUEUE_FIELD_NUMBER));
     }
 
     private static Call readRelatedCall(byte[] bytes, int fieldOffset) {

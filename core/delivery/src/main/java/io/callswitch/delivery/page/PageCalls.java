@@ -34,7 +34,8 @@ public final class PageCalls {
                         new Succession(
                                 listKeys(event, Event.SOURCES_FIELD_NUMBER),
                                 listKeys(event, Event.TARGETS_FIELD_NUMBER)));
-            } else if (WireEvent.readType(event) == EventType.CALL_ENDED) {
+            } else if (WireEvent.readType(event) == EventType.CALL_ENDED
+                    || WireEvent.readType(event) == EventType.BILL_CORRECTED) {
                 successions.put(index, new Succession(List.of(callKeys[index]), List.of()));
             }
         }

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.callswitch.calls.json.EventJson;
 import io.callswitch.feed.proto.Filter;
+import io.callswitch.protocol.proto.Bill;
 import io.callswitch.protocol.proto.Event;
 import io.callswitch.protocol.proto.EventType;
 import io.callswitch.protocol.proto.RelatedCall;
@@ -48,6 +49,27 @@ class EventMatcherTest {
         assertThat(matcher.matchesEvent(readKeys(createEvent(createCall("c1", "billing"), 2, EventType.LEG_HELD))))
                 .isFalse();
         assertThat(matcher.matchesEvent(readKeys(createEvent(createCall("c1", "support"), 2, EventType.LEG_HANGUP))))
+                .isFalse();
+    }
+
+    @Test
+    void matchesCorrectionOfSuccessorThatHasEnded() {
+        var matcher = new EventMatcher(Filter.newBuilder().addCallIds("c1").build());
+        RelatedCall joined = createCall("c3", "");
+        matcher.followEvent(readKeys(createJoin(createCall("c2", ""), createCall("c1", ""), joined)));
+        matcher.followEvent(readKeys(createEvent(joined, 2, EventType.LEG_HANGUP).toBuilder()
+                .setBill(Bill.newBuilder().setEstimated(true))
+                .build()));
+        matcher.followEvent(readKeys(createEvent(joined, 3, EventType.CALL_ENDED)));
+        matcher.forgetClosedCalls();
+        Event.Builder correction = createEvent(createCall("c9", ""), 1, EventType.BILL_CORRECTED).toBuilder();
+
+        FilterKeys keys = readKeys(correction.setSourceCallId("c3").build());
+        assertThat(matcher.isCandidate(IndexedField.LINEAGE.computeSignature(keys)))
+                .isTrue();
+        assertThat(matcher.matchesEvent(keys)).isTrue();
+        assertThat(matcher.matchesEvent(
+                        readKeys(correction.setSourceCallId("c4").build())))
                 .isFalse();
     }
 

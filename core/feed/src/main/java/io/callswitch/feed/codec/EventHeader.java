@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import com.google.protobuf.WireFormat;
+import io.callswitch.calls.WireEvent;
 import io.callswitch.protocol.proto.CallState;
 import io.callswitch.protocol.proto.Event;
 import io.callswitch.protocol.proto.EventType;
@@ -99,7 +100,7 @@ public final class EventHeader {
     /** Returns the call's sequence after the event, or 0 if the event closes the call. */
     public long getLiveSequence() {
         return switch (typeNumber) {
-            case EventType.CALL_ENDED_VALUE, EventType.CALL_SPLIT_VALUE -> 0;
+            case EventType.CALL_ENDED_VALUE, EventType.CALL_SPLIT_VALUE, EventType.BILL_CORRECTED_VALUE -> 0;
             case EventType.CALL_RESYNCHRONIZED_VALUE -> decodeCall().getSequence();
             default -> sequence;
         };
@@ -117,6 +118,24 @@ public final class EventHeader {
 
     public List<WireRelatedCall> readTargets() {
         return readRelatedCalls(Event.TARGETS_FIELD_NUMBER);
+    }
+
+    /** Returns the call whose hangup a correction replaces. */
+    public String readSourceCallId() {
+        return new WireMessage(array, start, end, Event.SOURCE_CALL_ID_FIELD_NUMBER)
+                .getString(Event.SOURCE_CALL_ID_FIELD_NUMBER);
+    }
+
+    public boolean isHangup() {
+        return typeNumber == EventType.LEG_HANGUP_VALUE;
+    }
+
+    public boolean hasEstimatedBill() {
+        return WireEvent.hasEstimatedBill(new WireMessage(array, start, end, Event.BILL_FIELD_NUMBER));
+    }
+
+    public boolean isCorrection() {
+        return typeNumber == EventType.BILL_CORRECTED_VALUE;
     }
 
     public boolean isEnd() {

@@ -264,6 +264,8 @@ final class ActiveSegment implements Segment {
             List<WireRelatedCall> sources = event.isJoin() || event.isSplit() ? lineage.applyEdge(event) : List.of();
             if (event.isEnd()) {
                 lineage.applyEnd(event.getCallKey());
+            } else if (event.isHangup()) {
+                lineage.applyHangup(event);
             }
             callIndex.addCall(event.getCallIdHash(), blockNumber);
             if (event.getLiveSequence() == 0) {

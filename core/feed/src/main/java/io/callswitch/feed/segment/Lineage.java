@@ -18,6 +18,7 @@ final class Lineage {
     private static final int FORMAT_VERSION = 3;
 
     private final LongOpenHashSet liveTargetKeys;
+    private final EstimatedCalls estimatedCalls;
     private LineageState inheritedState;
     private PackedEdges segmentEdges = new PackedEdges();
 
@@ -30,6 +31,7 @@ final class Lineage {
     private Lineage(LineageState state, long maxTimeMicros) {
         this.maxTimeMicros = maxTimeMicros;
         inheritedState = state;
+        estimatedCalls = new EstimatedCalls(state);
         liveTargetKeys = PackedEdges.decodeEdges(state).findInheritedLiveKeys();
         state.getLiveTargetCallIdsList().forEach(callId -> liveTargetKeys.add(CallKeys.toCallKey(callId)));
     }
@@ -60,7 +62,10 @@ final class Lineage {
         PackedEdges edges = PackedEdges.decodeEdges(state);
         Set<String> ofCallIds = edges.findSuccessors(filter.getCallIdsList(), List.of());
         ofCallIds.addAll(filter.getCallIdsList());
-        return new Descendants(ofCallIds, edges.findSuccessors(List.of(), filter.getInteractionIdsList()));
+        ofCallIds.addAll(EstimatedCalls.findSuccessors(state, filter.getCallIdsList(), List.of()));
+        Set<String> ofInteractionIds = edges.findSuccessors(List.of(), filter.getInteractionIdsList());
+        ofInteractionIds.addAll(EstimatedCalls.findSuccessors(state, List.of(), filter.getInteractionIdsList()));
+        return new Descendants(ofCallIds, ofInteractionIds);
     }
 
     void recordTime(long timeMicros) {
@@ -69,6 +74,12 @@ final class Lineage {
 
     void endAllCalls() {
         liveTargetKeys.clear();
+    }
+
+    void applyHangup(EventHeader hangup) {
+        if (liveTargetKeys.contains(hangup.getCallKey()) && hangup.hasEstimatedBill()) {
+            estimatedCalls.addCall(hangup.getCallKey(), maxTimeMicros);
+        }
     }
 
     void applyEnd(long callKey) {
@@ -97,9 +108,11 @@ final class Lineage {
 
     /** Drops the edges that lead to no live call, and returns the first record of the segment at {@code firstOffset}. */
     Checkpoint startSegment(long firstOffset) {
-        inheritedState = LineageState.newBuilder()
-                .setPackedEdges(PackedEdges.decodeEdges(captureEdges()).encodeRequiredEdges(liveTargetKeys))
-                .build();
+        LineageState previous = captureEdges();
+        var next = LineageState.newBuilder()
+                .setPackedEdges(PackedEdges.decodeEdges(previous).encodeRequiredEdges(liveTargetKeys));
+        estimatedCalls.writeCalls(previous, maxTimeMicros, next);
+        inheritedState = next.build();
         segmentEdges = new PackedEdges();
         return Checkpoint.newBuilder()
                 .setFormatVersion(FORMAT_VERSION)

@@ -36,6 +36,9 @@ import java.util.function.IntToLongFunction;
  * <p><b>A split precedes its targets' events.</b> They follow it in one log, and a held split puts them in {@code heldCalls} with
  * {@code awaitsSplit}.
  *
+ * <p><b>A correction follows its hangup.</b> That precedes it in one log, and the correction waits like a join while the hangup's
+ * call is held.
+ *
  * <p><b>Every held event is released.</b> An event waits only for events that were created before it, so waits form no cycle. The
  * end of each wait adds the call to {@code callsToRecheck}: through {@code indexWaitsByShard} for an index, through {@code
  * joinTargetsBySource} for a held source, and directly for a split.
@@ -119,7 +122,7 @@ final class HoldbackQueue {
                 }
             }
         }
-        return false;
+        return header.isCorrection() && holdsCall(header.readSourceCallId());
     }
 
     private boolean isTaken(WireRelatedCall source) {
@@ -136,6 +139,8 @@ final class HoldbackQueue {
             header.readSources().forEach(source -> addWait(source, header.getCallId()));
         } else if (header.isSplit()) {
             header.readTargets().forEach(target -> getOrAddCall(target.getCallId()).awaitsSplit = true);
+        } else if (header.isCorrection()) {
+            addSourceWait(header.readSourceCallId(), header.getCallId());
         }
     }
 
@@ -146,20 +151,26 @@ final class HoldbackQueue {
         });
     }
 
+    private void addSourceWait(String sourceId, String waitingCallId) {
+        joinTargetsBySource.computeIfAbsent(sourceId, _ -> new TreeSet<>()).add(waitingCallId);
+    }
+
+    private void removeSourceWait(String sourceId, String waitingCallId) {
+        joinTargetsBySource.computeIfPresent(sourceId, (_, callIds) -> {
+            callIds.remove(waitingCallId);
+            return callIds.isEmpty() ? null : callIds;
+        });
+    }
+
     private void addWait(WireRelatedCall source, String joinTargetId) {
-        joinTargetsBySource
-                .computeIfAbsent(source.getCallId(), _ -> new TreeSet<>())
-                .add(joinTargetId);
+        addSourceWait(source.getCallId(), joinTargetId);
         if (!isTaken(source)) {
             getIndexWaits(source).add(new IndexWait(source.getLastEventIndex(), joinTargetId));
         }
     }
 
     private void removeWait(WireRelatedCall source, String joinTargetId) {
-        joinTargetsBySource.computeIfPresent(source.getCallId(), (_, targetIds) -> {
-            targetIds.remove(joinTargetId);
-            return targetIds.isEmpty() ? null : targetIds;
-        });
+        removeSourceWait(source.getCallId(), joinTargetId);
         getIndexWaits(source).remove(new IndexWait(source.getLastEventIndex(), joinTargetId));
     }
 
@@ -211,6 +222,8 @@ final class HoldbackQueue {
                 getOrAddCall(target.getCallId()).awaitsSplit = false;
                 callsToRecheck.add(target.getCallId());
             }
+        } else if (header.isCorrection()) {
+            removeSourceWait(header.readSourceCallId(), header.getCallId());
         }
     }
 

@@ -4,13 +4,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.callswitch.feed.Descendants;
 import io.callswitch.feed.codec.CallKeys;
+import io.callswitch.feed.codec.EventHeader;
 import io.callswitch.feed.proto.Checkpoint;
 import io.callswitch.feed.proto.Filter;
 import io.callswitch.feed.proto.LineageState;
 import io.callswitch.protocol.CallIds;
+import io.callswitch.protocol.proto.Bill;
+import io.callswitch.protocol.proto.Event;
+import io.callswitch.protocol.proto.EventType;
+import io.callswitch.protocol.proto.RelatedCall;
 import io.callswitch.testing.ExpectedFailure;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 
 class LineageTest {
@@ -60,5 +66,40 @@ class LineageTest {
 
         assertThat(Lineage.findDescendants(restarted.startSegment(20).getLineage(), filter))
                 .isEqualTo(new Descendants(Set.of("c0-1", "c0-z"), Set.of("c0-z")));
+    }
+
+    @Test
+    void followsClosedCallWithEstimatedBillForOneDay() {
+        var lineage = new Lineage();
+        for (String targetId : List.of("c0-2", "c0-3")) {
+            lineage.applyEdge(encodeEvent(Event.newBuilder()
+                    .setCallId(targetId)
+                    .setType(EventType.CALL_JOINED)
+                    .addSources(RelatedCall.newBuilder()
+                            .setCallId(targetId.equals("c0-2") ? "c0-1" : "c0-2")
+                            .setInteractionId("i" + targetId))
+                    .addTargets(RelatedCall.newBuilder().setCallId(targetId))));
+            lineage = Lineage.restoreLineage(lineage.startSegment(10));
+            lineage.applyHangup(encodeEvent(Event.newBuilder()
+                    .setCallId(targetId)
+                    .setType(EventType.LEG_HANGUP)
+                    .setBill(Bill.newBuilder().setEstimated(targetId.equals("c0-2")))));
+        }
+        lineage.applyEnd(CallKeys.toCallKey("c0-3"));
+        lineage = Lineage.restoreLineage(lineage.startSegment(20));
+        var filter = Filter.newBuilder()
+                .addCallIds("c0-1")
+                .addInteractionIds("ic0-2")
+                .build();
+
+        lineage.recordTime(TimeUnit.HOURS.toMicros(24));
+        assertThat(Lineage.findDescendants(lineage.startSegment(30).getLineage(), filter))
+                .isEqualTo(new Descendants(Set.of("c0-1", "c0-2"), Set.of("c0-2")));
+        lineage.recordTime(TimeUnit.HOURS.toMicros(26));
+        assertThat(lineage.startSegment(40).getLineage().getSerializedSize()).isZero();
+    }
+
+    private static EventHeader encodeEvent(Event.Builder event) {
+        return EventHeader.copyEvent(event.build().toByteString());
     }
 }

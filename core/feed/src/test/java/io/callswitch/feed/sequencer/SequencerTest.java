@@ -38,6 +38,20 @@ class SequencerTest {
     }
 
     @Test
+    void holdsCorrectionWhileTheCallOfItsHangupIsHeld() {
+        String joinedId = script.joinCalls(script.createCall(0), script.createCall(1));
+        script.endCall(joinedId);
+        script.correctBill(joinedId);
+
+        takeShard(0, Long.MAX_VALUE);
+        assertThat(released).hasSize(1);
+
+        takeEntries(new Sequencer(sequencer.captureState()), script.getEntries(1, 0, 1), Long.MAX_VALUE, released);
+        script.assertDelivered(released);
+        assertThat(released.getLast()).isEqualTo(script.getEvents().getLast());
+    }
+
+    @Test
     void holdsJoinWhoseSourceIsTakenButItselfHeld() {
         String firstTarget = script.joinCalls(script.createCall(1), script.createCall(2));
         script.joinCalls(script.createCall(0), firstTarget);

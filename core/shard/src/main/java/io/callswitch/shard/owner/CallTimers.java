@@ -11,8 +11,8 @@ import io.callswitch.runtime.Scheduler;
 import io.callswitch.shard.owner.OwnerCounters.Name;
 import io.callswitch.shard.owner.join.CallLocks;
 import io.callswitch.shard.owner.proposal.Proposer;
-import io.callswitch.shard.owner.signal.LegLiveness;
 import io.callswitch.shard.owner.signal.ReleaseWaits;
+import io.callswitch.shard.owner.signal.Watermarks;
 import io.callswitch.shard.owner.task.RequestTask;
 import io.callswitch.shard.owner.task.TaskQueue;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
@@ -126,18 +126,18 @@ final class CallTimers {
      * @param polling whether to request that report, and to schedule the next attempt
      */
     private boolean expireTimers(WireCall call, boolean polling) {
-        LegLiveness liveness = proposer.getLiveness();
+        Watermarks watermarks = proposer.getWatermarks();
         long nowMicros = proposer.getNowMicros();
         boolean endUnconfirmed = mayLackSignalsBeforeEnd(call, nowMicros);
         Transition transition =
-                endUnconfirmed ? Transition.EMPTY : CallEngine.expireTimers(call, proposer, liveness::hasAllDigits);
+                endUnconfirmed ? Transition.EMPTY : CallEngine.expireTimers(call, proposer, watermarks::hasAllDigits);
         boolean waitsForPeer =
                 EndTime.listUnconfirmedPeers(call, proposer).stream().anyMatch(proposer::isReachable);
         boolean releaseUnconfirmed = endUnconfirmed || waitsForPeer || isUnconfirmed(transition);
         if (polling
                 && (releaseUnconfirmed
                         || streamDueGathers(call, nowMicros)
-                                .anyMatch(leg -> !liveness.hasAllDigits(leg)
+                                .anyMatch(leg -> !watermarks.hasAllDigits(leg)
                                         || EndTime.mayEndBeforeGatherTimeout(call, leg, proposer)))) {
             releaseWaits.requestReports(call, List.of());
             updateDeadline(
@@ -147,11 +147,11 @@ final class CallTimers {
             transition = CallEngine.expireLegTimers(
                     call,
                     proposer,
-                    liveness::hasAllDigits,
+                    watermarks::hasAllDigits,
                     leg -> !waitsForPeer && EndTime.isRingDeadlineConfirmed(leg, proposer));
         }
         if (isUnconfirmed(transition)) {
-            transition = CallEngine.expireLegTimers(call, proposer, liveness::hasAllDigits, _ -> false);
+            transition = CallEngine.expireLegTimers(call, proposer, watermarks::hasAllDigits, _ -> false);
         }
         boolean fired = proposer.proposeEvents(transition);
         if (fired) {
@@ -172,7 +172,7 @@ final class CallTimers {
     }
 
     private boolean isUnconfirmed(Transition transition) {
-        return transition.unconfirmedLegs().stream().anyMatch(proposer.getLiveness()::mayHavePhone);
+        return transition.unconfirmedLegs().stream().anyMatch(proposer.getWatermarks()::mayHavePhone);
     }
 
     private static Stream<WireLeg> streamDueGathers(WireCall call, long nowMicros) {

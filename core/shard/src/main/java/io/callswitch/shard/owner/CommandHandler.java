@@ -89,9 +89,6 @@ final class CommandHandler {
             task.onRefused(refusal);
             return;
         }
-        if (command.getType() == Command.Type.GATHER && command.getSensitive()) {
-            proposer.recordSensitiveGather(call, command.getLegId());
-        }
         try {
             if (Commands.isJoin(command)) {
                 startJoin(task, call, command);

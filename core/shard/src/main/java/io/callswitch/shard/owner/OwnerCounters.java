@@ -74,6 +74,7 @@ public final class OwnerCounters {
         JOIN_INQUIRIES("Questions to a coordinator about an old lock."),
         TIMER_EXPIRIES("Entries that a ring, gather or duration timer caused."),
         LOST_LEG_ENTRIES("Entries that ended legs whose trunk timed out or restarted."),
+        CORRECTED_BILLS("Estimated bills that were corrected after their trunk returned."),
         CALLS_LOST("Calls that were closed because a recovery lost some of their entries."),
         DIRECTIVE_RESENDS("Directives that were not acknowledged in time."),
         PUBLICATION_REWINDS("Times that the feed asked for earlier events.");

@@ -80,8 +80,8 @@ record OwnerRepairs(SwitchContext node, ShardLog log, Proposer proposer, CallLoc
     }
 
     @Override
-    public long getLastLiveBeforeRecoveryMicros(WireLeg leg) {
-        return proposer.getLiveness().getLastLiveBeforeRecoveryMicros(leg);
+    public long getWatermarkBeforeRecoveryMicros(WireLeg leg) {
+        return proposer.getWatermarks().getWatermarkBeforeRecoveryMicros(leg);
     }
 
     @Override

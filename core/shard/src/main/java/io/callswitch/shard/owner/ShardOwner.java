@@ -29,6 +29,7 @@ import io.callswitch.shard.owner.proposal.Outcomes;
 import io.callswitch.shard.owner.proposal.Proposal;
 import io.callswitch.shard.owner.proposal.ProposalQueue;
 import io.callswitch.shard.owner.proposal.Proposer;
+import io.callswitch.shard.owner.signal.BillCorrector;
 import io.callswitch.shard.owner.signal.ReleaseWaits;
 import io.callswitch.shard.owner.signal.SignalHandler;
 import io.callswitch.shard.owner.signal.TrunkLegs;
@@ -67,6 +68,7 @@ public final class ShardOwner {
     private final SignalHandler signals;
     private final CallTimers timers;
     private final TrunkLegs trunkLegs;
+    private final BillCorrector billCorrector;
     private final LegProbes legProbes;
     private final ShardPublisher publisher;
     private final ShardReconciler reconciler;
@@ -91,6 +93,7 @@ public final class ShardOwner {
         commands = new CommandHandler(node, proposer, outcomes, locks, quotas, coordinator, releaseWaits, timers);
         signals = new SignalHandler(node, proposer, tasks, locks, quotas, releaseWaits);
         trunkLegs = new TrunkLegs(node, proposer, tasks, locks);
+        billCorrector = new BillCorrector(node, proposer, tasks);
         legProbes = new LegProbes(node, proposer);
         proposer.getInFlightBudget()
                 .setResumeListener(() -> node.scheduler().runAtCycleEnd(this::resumeTimersAndTasks));
@@ -138,10 +141,13 @@ public final class ShardOwner {
     }
 
     public void handleTrunkProgress(TrunkProgress progress, ProgressReport report) {
-        proposer.getLiveness().recordProgress(progress);
-        proposer.getSignalProgress().recordReport(progress.getTrunk(), report);
-        if (report.getRequest().getLegIdsCount() > 0) {
-            proposer.getLiveness().recordLegReports(progress.getTrunk(), report);
+        proposer.getWatermarks().recordProgress(progress);
+        if (report.getRequest().getLegIdsCount() == 0) {
+            billCorrector.requestRecords(progress.getTrunk());
+        } else if (report.getRequest().getRecordsRequested()) {
+            billCorrector.handleRecords(progress.getTrunk(), report);
+        } else {
+            proposer.getWatermarks().recordLegReports(progress.getTrunk(), report);
             releaseWaits.resumeCall(report.getRequest().getCallId());
         }
     }
@@ -192,7 +198,8 @@ public final class ShardOwner {
     /** Runs once a tick. */
     public void checkTimeouts(long nowMicros) {
         tasks.requestRun();
-        proposer.getSignalProgress().checkTimeouts(nowMicros, proposer.canProposeRepair());
+        proposer.getManualRetries().checkTimeouts(nowMicros, proposer.canProposeRepair());
+        proposer.getWatermarks().removeExpiredRecords(nowMicros);
         locks.checkTimeouts(nowMicros);
         quotas.checkTimeouts(nowMicros);
         releaseWaits.checkTimeouts();

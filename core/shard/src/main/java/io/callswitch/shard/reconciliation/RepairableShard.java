@@ -38,7 +38,7 @@ public interface RepairableShard {
     void verifyLegs(WireCall call);
 
     /** Returns when {@code leg} was last known to be live, by the reports that precede the last recovery. */
-    long getLastLiveBeforeRecoveryMicros(WireLeg leg);
+    long getWatermarkBeforeRecoveryMicros(WireLeg leg);
 
     RecoveryCause getRecoveryCause();
 

@@ -181,7 +181,7 @@ public final class ShardReconciler {
         shard.unlockCall(call);
         shard.proposeRepair(
                 Control.newBuilder().setAdoptedCallNumber(call.getNumber()),
-                CallEngine.endAfterDataLoss(call, leg -> getLastLiveMicros(leg, lastEventMicros), context));
+                CallEngine.endAfterDataLoss(call, leg -> getWatermarkMicros(leg, lastEventMicros), context));
     }
 
     /** Closes a call that cannot end normally, because lost events may have ended or moved its legs. */
@@ -204,13 +204,13 @@ public final class ShardReconciler {
                 .map(moved -> CallEngine.endLegsAfterDataLoss(
                         WireCall.encodeState(published),
                         leg -> !moved.getLegIdsList().contains(leg.getLegId()),
-                        leg -> getLastLiveMicros(leg, lastEventMicros),
+                        leg -> getWatermarkMicros(leg, lastEventMicros),
                         context))
                 .orElse(Transition.EMPTY);
     }
 
-    private long getLastLiveMicros(WireLeg leg, long lastEventMicros) {
-        return Math.max(lastEventMicros, shard.getLastLiveBeforeRecoveryMicros(leg));
+    private long getWatermarkMicros(WireLeg leg, long lastEventMicros) {
+        return Math.max(lastEventMicros, shard.getWatermarkBeforeRecoveryMicros(leg));
     }
 
     /** Proposes {@code transition}, and with it forgets the call if it is active. */

@@ -19,8 +19,12 @@ public sealed interface Reply {
     /** Answers a read. */
     record Read(CallRead read) implements Reply {}
 
-    /** The attempt had no effect, because the signal's leg moved to the call {@code callId} of another shard, or because that call stores the command's outcome. */
-    record Forward(String callId) implements Reply {}
+    /**
+     * The attempt had no effect, because the signal's leg moved to the call {@code callId} of another shard, or because that call stores the command's outcome.
+     *
+     * @param appliedVersion the version of a posted signal's {@code sequence}, which only the addressed call can derive, or 0
+     */
+    record Forward(String callId, long appliedVersion) implements Reply {}
 
     /** The attempt had no effect, because the node does not serve the shard. {@code leaderId} is empty if it knows none. */
     record Redirect(String leaderId) implements Reply {}

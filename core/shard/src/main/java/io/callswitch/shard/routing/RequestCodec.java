@@ -22,6 +22,9 @@ final class RequestCodec {
     private static final int INTERRUPTED = 6;
     private static final int SERVING = 7;
 
+    /** Answers only a request with {@code call_sequence}, which release 0.3.0 never sends. */
+    private static final int FORWARD_WITH_VERSION = 8;
+
     private RequestCodec() {}
 
     static void writeRequest(WireWriter output, ShardRequest request) {
@@ -69,7 +72,13 @@ final class RequestCodec {
             case Reply.SignalSaved() -> writeContent(output, SIGNAL, ByteString.EMPTY);
             case Reply.Failed(Problem problem) -> writeContent(output, FAILED, Failures.encodeProblem(problem));
             case Reply.Read(CallRead read) -> writeContent(output, READ, read.toByteString());
-            case Reply.Forward(String callId) -> writeContent(output, FORWARD, ByteString.copyFromUtf8(callId));
+            case Reply.Forward(String callId, long appliedVersion) -> {
+                writeContent(
+                        output, appliedVersion == 0 ? FORWARD : FORWARD_WITH_VERSION, ByteString.copyFromUtf8(callId));
+                if (appliedVersion != 0) {
+                    output.appendVarint(appliedVersion);
+                }
+            }
             case Reply.Redirect(String leaderId) -> writeContent(output, REDIRECT, ByteString.copyFromUtf8(leaderId));
             case Reply.Interrupted() -> writeContent(output, INTERRUPTED, ByteString.EMPTY);
             case Reply.Serving() -> writeContent(output, SERVING, ByteString.EMPTY);
@@ -84,7 +93,8 @@ final class RequestCodec {
             case SIGNAL -> Reply.SIGNAL_SAVED;
             case FAILED -> new Reply.Failed(Failures.decodeProblem(content));
             case READ -> new Reply.Read(Messages.parseMessage(CallRead.parser(), content));
-            case FORWARD -> new Reply.Forward(content.toStringUtf8());
+            case FORWARD -> new Reply.Forward(content.toStringUtf8(), /* appliedVersion= */ 0);
+            case FORWARD_WITH_VERSION -> new Reply.Forward(content.toStringUtf8(), input.readRawVarint());
             case REDIRECT -> new Reply.Redirect(content.toStringUtf8());
             case INTERRUPTED -> Reply.INTERRUPTED;
             case SERVING -> Reply.SERVING;

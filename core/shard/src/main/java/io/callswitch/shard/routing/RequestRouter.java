@@ -173,7 +173,7 @@ public final class RequestRouter {
                 holdRequest(route, pending, senderId, leaderId);
             }
             case Reply.Interrupted _, Reply.Serving _ -> holdRequest(route, pending, senderId, "");
-            case Reply.Forward(String callId) -> forwardSignal(route, pending, callId);
+            case Reply.Forward forward -> forwardSignal(route, pending, forward);
         }
     }
 
@@ -222,11 +222,11 @@ public final class RequestRouter {
         }
     }
 
-    private void forwardSignal(Route route, PendingRequest pending, String callId) {
+    private void forwardSignal(Route route, PendingRequest pending, Reply.Forward forward) {
         route.requests.remove(pending.number);
         pending.uncertainAttemptCount--;
         pending.nodeId = null;
-        pending.request = pending.request.withTarget(callId);
+        pending.request = pending.request.withTarget(forward);
         routeRequest(pending);
     }
 

@@ -62,8 +62,11 @@ public final class ShardRequest {
                 : this;
     }
 
-    ShardRequest withTarget(String callId) {
-        return new ShardRequest(CallIds.parseShard(callId), callId, command, signal, trunk);
+    ShardRequest withTarget(Reply.Forward forward) {
+        Signal forwarded = signal == null || forward.appliedVersion() == 0
+                ? signal
+                : signal.toBuilder().setAppliedVersion(forward.appliedVersion()).build();
+        return new ShardRequest(CallIds.parseShard(forward.callId()), forward.callId(), command, forwarded, trunk);
     }
 
     /** Returns {@link CallIds#INVALID} if the target is malformed. */

@@ -37,6 +37,7 @@ public final class ShardState {
     private final Map<TransactionId, Decision> decisions = new LinkedHashMap<>();
     private final PendingReleases releases = new PendingReleases(calls);
     private final TrunkProgressTable trunkProgress = new TrunkProgressTable();
+    private final EstimateTable estimates = new EstimateTable(calls.getMemoryUsage());
     private final ShardGenerations generations = new ShardGenerations();
     private Backlog backlog = new Backlog(0);
 
@@ -68,6 +69,7 @@ public final class ShardState {
                 .forEach(decision -> state.decisions.put(decision.transaction(), decision));
         snapshot.getReleasesList().forEach(state.releases::restoreRelease);
         snapshot.getTrunkProgressList().forEach(state.trunkProgress::putRecord);
+        snapshot.getEstimatesList().forEach(state.estimates::restoreEstimate);
         state.oldestRecordMicros = 0;
         state.expireRecords();
         return state;
@@ -85,6 +87,7 @@ public final class ShardState {
                         .toList())
                 .addAllReleases(releases.encodeReleases())
                 .addAllTrunkProgress(trunkProgress.listRecords())
+                .addAllEstimates(estimates.listEstimates())
                 .build();
         var parts = List.of(calls.captureSnapshot(), legLocations.captureSnapshot(), creations.captureSnapshot());
         return () -> {
@@ -177,6 +180,10 @@ public final class ShardState {
         return trunkProgress;
     }
 
+    public EstimateTable getEstimates() {
+        return estimates;
+    }
+
     public PendingReleases getReleases() {
         return releases;
     }
@@ -184,7 +191,8 @@ public final class ShardState {
     /** Returns whether an entry with the clock {@code newClockMicros} may free memory. */
     public boolean hasExpiredRecords(long newClockMicros) {
         return oldestRecordMicros <= clock.getOutcomeCutoffMicros(newClockMicros)
-                || creations.hasExpiredBucket(newClockMicros);
+                || creations.hasExpiredBucket(newClockMicros)
+                || estimates.hasExpiredEstimate(clock, newClockMicros);
     }
 
     public void applyEntry(long index, WireEntry entry) {
@@ -210,6 +218,9 @@ public final class ShardState {
         if (entry.hasControl()) {
             applyRepair(entry.getControl());
         }
+        if (entry.getControl().hasEstimate()) {
+            estimates.addEstimate(entry.getControl().getEstimate(), getClockMicros());
+        }
         // The outcome comes first, so that a call that this entry supersedes passes it on.
         NewOutcome outcome = entry.getOutcome();
         if (outcome != null) {
@@ -233,6 +244,7 @@ public final class ShardState {
         if (cleanup != null) {
             cleanup.getExpiredLegsList().forEach(legLocations::removeLeg);
             cleanup.getTrunkProgressList().forEach(trunkProgress::putRecord);
+            cleanup.getFinishedEstimateKeysList().forEach(estimates::removeEstimate);
         }
     }
 
@@ -258,6 +270,8 @@ public final class ShardState {
         } else if (control.hasAbandonedCallNumber()) {
             locks.remove(control.getAbandonedCallNumber());
         } else if (control.hasStartedGeneration()) {
+            // A lost entry may have published the correction of any of them.
+            estimates.removeAllEstimates();
             calls.skipCallNumbers(generations.applyStart(control, calls.getLastCallNumber(), clock.getClockMicros()));
         }
     }
@@ -334,7 +348,8 @@ public final class ShardState {
         var call = new CallRecord(change.number(), origin);
         calls.addCall(call);
         calls.changeCall(call, change, getClockMicros(), applicationKey);
-        // Only a join or split passes on legs or a conference id, or closes a call that it creates.
+        // Only a join or split passes on legs or a conference id. Only those and a correction, which no command
+        // causes, close a call that they create.
         if (origin.firstParent() != 0) {
             WireCall state = call.wrapState();
             legLocations.addArrivals(state);
@@ -342,6 +357,8 @@ public final class ShardState {
                 calls.moveConference(CallIds.parseCallNumber(state.getConferenceId()), call.getNumber());
             }
             closeIfInactive(call, state);
+        } else if (applicationKey == 0) {
+            closeIfInactive(call, call.wrapState());
         }
     }
 
@@ -360,6 +377,7 @@ public final class ShardState {
 
     private void expireRecords() {
         creations.updateBuckets();
+        estimates.expireEstimates(clock);
         long cutoffMicros = clock.getOutcomeCutoffMicros(getClockMicros());
         if (oldestRecordMicros > cutoffMicros) {
             return;

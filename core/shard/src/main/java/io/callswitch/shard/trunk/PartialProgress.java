@@ -39,7 +39,7 @@ final class PartialProgress {
         }
     }
 
-    /** Returns the time through which the billed signals of {@code leg} are saved, or 0. A collision of hashes only gives 0. */
+    /** Returns the time through which the signals of {@code leg} are saved, or 0. A collision of hashes only gives 0. */
     long getConfirmedThroughMicros(WireLeg leg) {
         long confirmedThroughMicros = 0;
         for (InstanceReport report : reportsByInstanceId.values()) {

@@ -4,7 +4,6 @@ import io.callswitch.protocol.Trunks;
 import io.callswitch.protocol.proto.ClusterNode;
 import io.callswitch.protocol.proto.DirectiveContext;
 import io.callswitch.protocol.proto.ProgressReport;
-import io.callswitch.protocol.proto.ProgressRequest;
 import io.callswitch.protocol.proto.TrunkHeartbeat;
 import io.callswitch.shard.proto.TrunkProgress;
 import java.util.List;
@@ -57,9 +56,6 @@ final class Trunk {
 
     /** The monotonic time after which no directive can have reached a process before {@link #instanceId}. */
     long previousContactEndMicros;
-
-    /** The monotonic time by which the process of {@link #progress} had started. */
-    private long maxStartMicros;
 
     Trunk(String name, long initialInactiveMicros) {
         this.name = name;
@@ -120,21 +116,12 @@ final class Trunk {
                 .build();
     }
 
-    /** {@code timeMicros} is the cluster's time at the monotonic time {@code nowMicros}. */
-    ProgressRequest.Builder createPeriodicRequest(long timeMicros, long nowMicros) {
-        var request = ProgressRequest.newBuilder();
-        return progress == null
-                ? request
-                : request.setInstanceId(progress.getInstanceId())
-                        .setMaxStartMicros(timeMicros - (nowMicros - maxStartMicros));
-    }
-
     /** Sets and returns {@link #progress}. {@code timeMicros} is the cluster's time at the monotonic time {@code nowMicros}. */
     TrunkProgress recordProgress(ProgressReport report, long timeMicros, long nowMicros) {
         long requestedAtMicros = report.getRequest().getTimeMicros();
         // Counted from the receipt, a delay cannot move the start back to the legs of an earlier process.
         long startedAtMicros = timeMicros - report.getUptimeMicros();
-        maxStartMicros = nowMicros - report.getUptimeMicros();
+
         if (report.getInstanceId() == instanceId) {
             // The process also has the legs that were created while the trunk had none.
             startedAtMicros = Math.min(startedAtMicros, timeMicros - (nowMicros - previousContactEndMicros));

@@ -23,6 +23,7 @@ import io.callswitch.runtime.Environment;
 import io.callswitch.runtime.Network;
 import io.callswitch.runtime.Scheduler;
 import io.callswitch.shard.ShardSettings;
+import io.callswitch.shard.legacy.LegacyReports;
 import io.callswitch.shard.proto.TrunkProgress;
 import io.callswitch.shard.routing.Attempt;
 import io.callswitch.shard.routing.Outbox;
@@ -248,10 +249,7 @@ public final class TrunkEndpoint {
         progressRequestAgeMicros = (progressRequestAgeMicros + settings.tickMicros()) % PROGRESS_INTERVAL_MICROS;
         for (Trunk trunk : List.copyOf(trunks.values())) {
             if (progressRequestAgeMicros < settings.tickMicros()) {
-                requestProgress(
-                        trunk.name,
-                        trunk.createPeriodicRequest(
-                                replication.getClusterTimeMicros(), scheduler.getMonotonicMicros()));
+                requestProgress(trunk.name, ProgressRequest.newBuilder());
             }
             if (cluster.isOnline()) {
                 trunk.inactiveMicros += settings.tickMicros();
@@ -343,7 +341,8 @@ public final class TrunkEndpoint {
         }
     }
 
-    private void handleReport(Trunk trunk, ProgressReport report) {
+    private void handleReport(Trunk trunk, ProgressReport received) {
+        ProgressReport report = LegacyReports.upgradeReport(received);
         ProgressRequest request = report.getRequest();
         if (!request.getNodeId().equals(nodeId)) {
             links.relayMessage(

@@ -52,7 +52,7 @@ public final class Event {
             List<String> agentIds,
             @Nullable String queue) {}
 
-    /** The billing record of a {@code leg.hangup}. If {@code estimated}, the leg was last known to be live at {@code endedAt}. */
+    /** The billing record of a {@code leg.hangup}. If it is {@code estimated}, that of a {@code bill.corrected} can replace it. */
     public record Bill(
             String reason,
             String hungUpBy,
@@ -179,10 +179,11 @@ public final class Event {
         return getRelatedCalls("targets");
     }
 
-    /** Returns the billing record. The event must be a {@code leg.hangup}. */
+    /** Returns the billing record. The event must be a {@code leg.hangup} or a {@code bill.corrected}. */
     public Bill getBill() {
-        if (getType() != EventType.LEG_HANGUP) {
-            throw new IllegalStateException("Only leg.hangup has a bill, but the type is " + getTypeName());
+        if (getType() != EventType.LEG_HANGUP && getType() != EventType.BILL_CORRECTED) {
+            throw new IllegalStateException(
+                    "Only leg.hangup and bill.corrected have a bill, but the type is " + getTypeName());
         }
         return getData(Bill.class);
     }

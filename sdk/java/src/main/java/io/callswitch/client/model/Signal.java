@@ -57,6 +57,14 @@ public final class Signal {
         return with("occurred_at", occurredAt.toString());
     }
 
+    /**
+     * Names the latest event of the addressed call that the phone had received when the signal began. On a leg that has ever been
+     * masked, keys and speech without it are saved as {@code X}.
+     */
+    public Signal withSequence(long sequence) {
+        return with("sequence", sequence);
+    }
+
     /** Sets a hangup's Q.850 cause. */
     public Signal withCause(int cause) {
         return with("cause", cause);

@@ -22,6 +22,10 @@ final class CheckedPhones implements TrunkClient.Listener {
     private final Checker checker;
     private final TrunkClient trunk;
     private final Map<String, Runnable> directiveCallbacks = new HashMap<>();
+
+    /** The gathers that have started, but have not reached their phones. A key before that would not count. */
+    private final Map<String, String> pendingGatherIdsByLegId = new HashMap<>();
+
     private final Map<String, Runnable> confirmationCallbacks = new HashMap<>();
 
     CheckedPhones(TrunkRuntime runtime, String trunkName, Checker checker) {
@@ -44,9 +48,19 @@ final class CheckedPhones implements TrunkClient.Listener {
         TrunkLeg leg = trunk.getLeg(signal.getLegId());
         Directive directive = leg == null || leg.isReleased() ? null : leg.getDirective();
         return directive != null
+                && !pendingGatherIdsByLegId.containsKey(signal.getLegId())
                 && (signal.getPlaybackId().isEmpty()
                         || directive.getPlaybacksList().stream()
                                 .anyMatch(playback -> playback.getPlaybackId().equals(signal.getPlaybackId())));
+    }
+
+    /** Delays the next signal of {@code legId} until its phone has the gather {@code gatherId}. */
+    void expectGather(String legId, String gatherId) {
+        TrunkLeg leg = trunk.getLeg(legId);
+        Directive directive = leg == null ? null : leg.getDirective();
+        if (directive == null || !directive.getGatherId().equals(gatherId)) {
+            pendingGatherIdsByLegId.put(legId, gatherId);
+        }
     }
 
     void runAfterNextDirective(String legId, Runnable callback) {
@@ -88,6 +102,8 @@ final class CheckedPhones implements TrunkClient.Listener {
 
     @Override
     public void onDirective(TrunkLeg leg, @Nullable Directive previous) {
+        pendingGatherIdsByLegId.remove(
+                leg.getLegId(), Objects.requireNonNull(leg.getDirective()).getGatherId());
         Runnable callback = directiveCallbacks.remove(leg.getLegId());
         if (callback != null) {
             callback.run();
@@ -102,6 +118,7 @@ final class CheckedPhones implements TrunkClient.Listener {
 
     @Override
     public void onLegFinished(PhoneRecord phone) {
+        pendingGatherIdsByLegId.remove(phone.legId());
         checker.recordPhone(new io.callswitch.checker.PhoneRecord(
                 phone.legId(),
                 phone.answeredAtMicros(),

@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
@@ -123,6 +124,14 @@ record StepRunner(
 
         private void handleResult(Step step, CommandResult result) {
             statistics.selectByTime(clock, scheduledMicros).recordConfirmation(scheduledMicros, clock.getMicros());
+            if (step.getType().equals("gather")) {
+                phones.expectGather(
+                        variables
+                                .resolveTemplate(
+                                        Objects.requireNonNull(step.with().get("leg_id")))
+                                .toString(),
+                        result.json().get("gather_id").asString());
+            }
             for (Map.Entry<String, String> saved : step.save().entrySet()) {
                 JsonNode value = result.json().at("/" + saved.getValue());
                 if (!value.isString()) {

@@ -140,7 +140,7 @@ public final class Outcomes {
                 state.getInheritedOutcomes().findAncestorId(call, request.getKey(), request.getFingerprint());
         if (ancestorId != null) {
             node.incrementCounter(Name.INHERITED_OUTCOMES);
-            task.sendReply(new Reply.Forward(ancestorId));
+            task.sendReply(new Reply.Forward(ancestorId, /* appliedVersion= */ 0));
             return true;
         }
         if (isEffectiveHangup(request.getCommand(), proposed)

@@ -9,7 +9,7 @@ import io.callswitch.protocol.CallIds;
 import io.callswitch.protocol.ErrorCode;
 import io.callswitch.protocol.Problem;
 import io.callswitch.protocol.Trunks;
-import io.callswitch.protocol.proto.Signal;
+import io.callswitch.protocol.proto.Estimate;
 import io.callswitch.protocol.recovery.CounterRange;
 import io.callswitch.protocol.recovery.Generation;
 import io.callswitch.protocol.wire.WireWriter;
@@ -18,9 +18,8 @@ import io.callswitch.shard.owner.ActionClock;
 import io.callswitch.shard.owner.OwnerCounters.Name;
 import io.callswitch.shard.owner.SwitchContext;
 import io.callswitch.shard.owner.budget.InFlightBudget;
-import io.callswitch.shard.owner.signal.LegLiveness;
-import io.callswitch.shard.owner.signal.SignalProgress;
-import io.callswitch.shard.owner.signal.UntimedSignals;
+import io.callswitch.shard.owner.signal.ManualRetries;
+import io.callswitch.shard.owner.signal.Watermarks;
 import io.callswitch.shard.proto.Cleanup;
 import io.callswitch.shard.proto.Control;
 import io.callswitch.shard.routing.Attempt;
@@ -54,9 +53,8 @@ public final class Proposer implements CallContext {
     private final long epoch;
     private final ProposalQueue proposals;
     private final InFlightBudget inFlightBudget = new InFlightBudget();
-    private final SignalProgress signalProgress;
-    private final UntimedSignals untimedSignals;
-    private final LegLiveness liveness;
+    private final ManualRetries manualRetries;
+    private final Watermarks watermarks;
     private final LongArrayList releasedLegKeys = new LongArrayList();
     private final List<TransactionId> finishedTransactions = new ArrayList<>();
     private final OwnerClock clock;
@@ -70,12 +68,11 @@ public final class Proposer implements CallContext {
     public Proposer(SwitchContext node, ShardLog log, ShardState state, long epoch) {
         this.node = node;
         this.log = log;
-        untimedSignals = new UntimedSignals(log.wasElectedByTransfer() ? node.getWallMicros() : 0);
         this.state = state;
         this.epoch = epoch;
         this.proposals = new ProposalQueue(state.getCalls());
-        this.signalProgress = new SignalProgress(node, log.wasElectedByTransfer());
-        this.liveness = new LegLiveness(node, state, Generation.ofTerm(epoch).number(), signalProgress);
+        this.manualRetries = new ManualRetries(node, log.wasElectedByTransfer());
+        this.watermarks = new Watermarks(node, state, Generation.ofTerm(epoch).number(), manualRetries);
         this.lastCallNumber = state.getCalls().getLastCallNumber();
         this.recovering = state.getGenerations().isRecovering(epoch);
 
@@ -93,18 +90,18 @@ public final class Proposer implements CallContext {
     }
 
     @Override
-    public long getLastLiveMicros(WireLeg leg) {
-        return liveness.getLastLiveMicros(leg);
+    public long getWatermarkMicros(WireLeg leg) {
+        return watermarks.getWatermarkMicros(leg);
     }
 
     @Override
     public boolean mayLackSignals(WireLeg leg, long timeMicros) {
-        return signalProgress.mayLackSignals(leg, timeMicros);
+        return watermarks.mayLackSignals(leg, timeMicros);
     }
 
     @Override
-    public boolean mayHaveOvertaken(WireLeg leg, long signalMicros, long commandMicros) {
-        return signalProgress.mayHaveOvertaken(leg, signalMicros, commandMicros);
+    public boolean canWriteFormat4() {
+        return node.formats().canWriteFormat4();
     }
 
     @Override
@@ -114,34 +111,21 @@ public final class Proposer implements CallContext {
 
     @Override
     public boolean hasPendingHangup(WireLeg leg, long timeMicros) {
-        return signalProgress.hasPendingHangup(leg, timeMicros);
+        return watermarks.hasPendingHangup(leg, timeMicros);
     }
 
-    public SignalProgress getSignalProgress() {
-        return signalProgress;
-    }
-
-    public void recordSensitiveGather(WireCall call, String legId) {
-        untimedSignals.recordSensitiveGather(call, legId, getNowMicros(), signalProgress.getServingMicros());
+    public ManualRetries getManualRetries() {
+        return manualRetries;
     }
 
     @Override
     public boolean hasPeerWaitExpired(long deadlineMicros) {
-        return Math.min(getNowMicros() - deadlineMicros, signalProgress.getServingMicros())
+        return Math.min(getNowMicros() - deadlineMicros, manualRetries.getServingMicros())
                 >= TrunkEndpoint.REACHABILITY_TIMEOUT_MICROS;
     }
 
-    public void recordSignalReceipt(WireCall call, Signal signal) {
-        untimedSignals.recordReceipt(call, signal, getNowMicros(), signalProgress.getServingMicros());
-    }
-
-    @Override
-    public boolean mayHaveBeenPostedBefore(WireLeg leg, long timeMicros) {
-        return untimedSignals.mayHaveBeenPostedBefore(leg, timeMicros);
-    }
-
-    public LegLiveness getLiveness() {
-        return liveness;
+    public Watermarks getWatermarks() {
+        return watermarks;
     }
 
     @Override
@@ -289,7 +273,7 @@ public final class Proposer implements CallContext {
     /** Returns whether an entry with no action would let the replicas free memory or disk. */
     public boolean needsMaintenance() {
         return cleanup != null
-                || (liveness.needsSave() && !state.getCalls().getActiveCalls().isEmpty())
+                || (watermarks.needsSave() && !state.getCalls().getActiveCalls().isEmpty())
                 || !releasedLegKeys.isEmpty()
                 || !finishedTransactions.isEmpty()
                 || proposedPublishedIndex < state.getBacklog().getPublishedIndex()
@@ -337,8 +321,12 @@ public final class Proposer implements CallContext {
 
     private void proposeEntry(
             Transition transition, @Nullable NewOutcome outcome, @Nullable JoinStep joinStep, Control control) {
-        var entry = new WireEntry(
-                getClockMicros(), transition, outcome, joinStep, clock.addPendingChanges(control), takeBookkeeping());
+        Estimate estimate = transition.estimate();
+        Control fullControl = clock.addPendingChanges(
+                estimate == null
+                        ? control
+                        : control.toBuilder().setEstimate(estimate).build());
+        var entry = new WireEntry(getClockMicros(), transition, outcome, joinStep, fullControl, takeBookkeeping());
         var proposal = new Proposal(entry, getNowMicros(), transition);
         proposals.addProposal(proposal);
         inFlightBudget.reserveBytes(proposal.retainedBytes);
@@ -349,8 +337,8 @@ public final class Proposer implements CallContext {
     }
 
     private Bookkeeping takeBookkeeping() {
-        if (liveness.needsSave()) {
-            getCleanup().addAllTrunkProgress(liveness.takeUnsavedRecords());
+        if (watermarks.needsSave()) {
+            getCleanup().addAllTrunkProgress(watermarks.takeUnsavedRecords());
         }
         long publishedIndex = state.getBacklog().getPublishedIndex();
         var bookkeeping = new Bookkeeping(

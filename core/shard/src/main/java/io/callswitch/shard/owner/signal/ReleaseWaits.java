@@ -1,5 +1,6 @@
 package io.callswitch.shard.owner.signal;
 
+import io.callswitch.calls.Calls;
 import io.callswitch.calls.WireCall;
 import io.callswitch.calls.WireLeg;
 import io.callswitch.calls.command.Digits;
@@ -83,29 +84,8 @@ public final class ReleaseWaits {
         if (!dependsOnEarlierSignals(command)) {
             return false;
         }
-        // The other commands discard no answer and no digit of a gather, so they need no round trip to a healthy trunk.
-        boolean exact = command.getType() == Command.Type.HANGUP || command.getType() == Command.Type.STOP_GATHER;
-        List<WireLeg> legs = EndTime.listUnconfirmedLegs(
-                call, firstRunMicros - (exact ? 0 : EndTime.MAX_UNCONFIRMED_MICROS), proposer);
-        if (!legs.isEmpty()) {
-            // For the manual trunk, the earlier time could fall before a handoff and count as part of an outage.
-            legs = legs.stream()
-                    .filter(leg -> !leg.hasTrunk(Trunks.MANUAL) || proposer.mayLackSignals(leg, firstRunMicros))
-                    .toList();
-        }
-        long deadlineMicros = call.getNextDeadlineMicros();
-        if (deadlineMicros <= firstRunMicros) {
-            // The overdue timer must fire first, and waits for the retried signals of the manual trunk.
-            Stream<WireLeg> manualLegs = call.getLegs().stream()
-                    .filter(leg -> leg.hasTrunk(Trunks.MANUAL) && proposer.mayLackSignals(leg, deadlineMicros));
-            legs = Stream.concat(legs.stream(), manualLegs).toList();
-        }
-        if (command.getType() == Command.Type.HANGUP) {
-            // A phone's hangup from an outage would be rejected after the release, and its bill would be too long.
-            Stream<WireLeg> retryingLegs =
-                    call.getLegs().stream().filter(proposer.getSignalProgress()::isInRetryPeriod);
-            legs = Stream.concat(legs.stream(), retryingLegs).toList();
-        }
+        List<WireLeg> legs =
+                Calls.filterLegs(call.getLegs(), leg -> mustWait(call, leg, command.getType(), firstRunMicros));
         if (wait != null && wait.requestedAtMicros < firstRunMicros) {
             // The last report cannot cover this command.
             wait.requestedInTick = false;
@@ -115,6 +95,22 @@ public final class ReleaseWaits {
             wait.waitedMicros = 0;
         }
         return waitForSignals(addressed, legs, request.getRequest(), task);
+    }
+
+    /** Returns whether a command of {@code type} that first ran at {@code firstRunMicros} must wait for the signals of {@code leg}. */
+    private boolean mustWait(WireCall call, WireLeg leg, Command.Type type, long firstRunMicros) {
+        if (leg.hasTrunk(Trunks.MANUAL)) {
+            // An overdue timer must fire first. A retried hangup would be rejected after a release, whose bill would be
+            // too long.
+            return proposer.mayLackSignals(leg, Math.min(firstRunMicros, call.getNextDeadlineMicros()))
+                    || proposer.mayLackSignals(leg, firstRunMicros)
+                    || (type == Command.Type.HANGUP
+                            && proposer.getManualRetries().isInRetryPeriod(leg));
+        }
+        // The other commands discard no answer and no digit of a gather, so they need no round trip to a healthy trunk.
+        boolean exact = type == Command.Type.HANGUP || type == Command.Type.STOP_GATHER;
+        return !new EndTime(proposer.getNowMicros(), /* estimated= */ false).isConfirmed(leg, proposer)
+                || proposer.mayLackSignals(leg, firstRunMicros - (exact ? 0 : EndTime.MAX_UNCONFIRMED_MICROS));
     }
 
     /** Returns false if no signal of {@code unconfirmedLegs} can be expected. Otherwise {@code task} is queued or refused. */
@@ -155,7 +151,7 @@ public final class ReleaseWaits {
         if (leg == null || droppedCount == 0) {
             return false;
         }
-        if (proposer.getLiveness().hasDeliveredDigits(leg, droppedCount)) {
+        if (proposer.getWatermarks().hasDeliveredDigits(leg, droppedCount)) {
             // No task waits, and the next digits get a timeout and a request of their own.
             waitsByCallId.remove(call.getCallId());
             return false;

@@ -4,12 +4,11 @@ import io.callswitch.calls.CallEngine;
 import io.callswitch.calls.Transition;
 import io.callswitch.calls.WireCall;
 import io.callswitch.calls.WireLeg;
+import io.callswitch.calls.signal.SignalOrder;
 import io.callswitch.calls.signal.SignalResult;
 import io.callswitch.protocol.CallIds;
 import io.callswitch.protocol.ErrorCode;
 import io.callswitch.protocol.Problem;
-import io.callswitch.protocol.Trunks;
-import io.callswitch.protocol.proto.ProgressRequest;
 import io.callswitch.protocol.proto.Signal;
 import io.callswitch.shard.owner.OwnerCounters.Name;
 import io.callswitch.shard.owner.SwitchContext;
@@ -60,30 +59,38 @@ public final class SignalHandler {
 
     public void handleSignal(RequestTask task) {
         WireCall call = proposer.resolveTarget(task.getRequest());
+        Signal received = task.getRequest().getSignal();
+        Signal signal = call == null ? received : SignalOrder.resolveVersion(call, received);
+        if (call != null
+                && received.getCallSequence() > call.getSequence()
+                && received.getCallId().equals(call.getCallId())) {
+            String detail = "The signal has sequence " + received.getCallSequence() + ", but the latest event of call "
+                    + call.getCallId() + " has sequence " + call.getSequence() + ".";
+            proposer.sendLinearizableFailure(task, new Problem(ErrorCode.INVALID_STATE, detail));
+            return;
+        }
         String formerLegCallId = call == null ? null : locateFormerConferenceLeg(task.getRequest(), call);
         if (formerLegCallId != null) {
             node.incrementCounter(Name.FORWARDED_SIGNALS);
-            forwardSignal(task, formerLegCallId);
+            forwardSignal(task, signal, formerLegCallId);
             return;
         }
         String nextCallId = null;
         if (call != null) {
-            nextCallId = applySignal(task, call);
+            nextCallId = applySignal(task, signal, call);
             if (nextCallId == null) {
                 return;
             }
         }
         if (call != null || proposer.isForgotten(task.getRequest().getTargetId())) {
-            String newestCallId = proposer.getAppliedState()
-                    .getLegLocations()
-                    .findCallId(task.getRequest().getSignal().getLegId());
+            String newestCallId = proposer.getAppliedState().getLegLocations().findCallId(signal.getLegId());
             nextCallId = newestCallId != null ? newestCallId : nextCallId;
         }
         if (nextCallId == null) {
             proposer.reportMissingCall(task);
         } else {
             node.incrementCounter(Name.FORWARDED_SIGNALS);
-            forwardSignal(task, nextCallId);
+            forwardSignal(task, signal, nextCallId);
         }
     }
 
@@ -121,11 +128,12 @@ public final class SignalHandler {
     }
 
     /** Follows the leg from its newest applied call through the joins and splits that are in flight. */
-    private void forwardSignal(RequestTask task, String firstCallId) {
+    private void forwardSignal(RequestTask task, Signal signal, String firstCallId) {
         String callId = firstCallId;
         while (callId != null) {
             if (!proposer.getAppliedState().isLocal(callId)) {
-                task.sendReply(new Reply.Forward(callId));
+                task.sendReply(
+                        new Reply.Forward(callId, signal.getCallSequence() == 0 ? 0 : signal.getAppliedVersion()));
                 return;
             }
             WireCall call = proposer.resolveCall(callId);
@@ -133,14 +141,12 @@ public final class SignalHandler {
                 proposer.reportMissingCall(task);
                 return;
             }
-            callId = applySignal(task, call);
+            callId = applySignal(task, signal, call);
         }
     }
 
     /** Handles the signal in {@code call} and returns null, or returns the id of the call that its leg moved to. */
-    private @Nullable String applySignal(RequestTask task, WireCall call) {
-        Signal signal = task.getRequest().getSignal();
-        proposer.recordSignalReceipt(call, signal);
+    private @Nullable String applySignal(RequestTask task, Signal signal, WireCall call) {
         if (locks.waitIfLocked(call, task)) {
             return null;
         }
@@ -158,10 +164,7 @@ public final class SignalHandler {
                     proposeSignal(task, call, transition);
                 }
             }
-            case SignalResult.Skipped(Transition transition) -> {
-                recordSkippedSignal(call, signal);
-                proposeSignal(task, call, transition);
-            }
+            case SignalResult.Skipped(Transition transition) -> proposeSignal(task, call, transition);
             case SignalResult.Duplicate() -> {
                 node.incrementCounter(Name.REPEATED_SIGNALS);
                 confirmSignal(task);
@@ -175,24 +178,13 @@ public final class SignalHandler {
                     resumeSignals(signal.getLegId(), expectedSequence);
                 }
             }
-            case SignalResult.DigitWithheld() -> requestWithheldDigit(task);
+
             case SignalResult.UnknownLeg() -> {
                 String detail = "Leg " + signal.getLegId() + " was never in call " + call.getCallId() + ".";
                 proposer.sendLinearizableFailure(task, new Problem(ErrorCode.INVALID_STATE, detail));
             }
         }
         return null;
-    }
-
-    private void requestWithheldDigit(RequestTask task) {
-        Signal signal = task.getRequest().getSignal();
-        String trunk = task.getRequest().getTrunk();
-        var request =
-                ProgressRequest.newBuilder().putUnmaskedSequenceByLeg(signal.getLegId(), signal.getSignalSequence());
-        node.trunks().requestProgress(trunk, request);
-        String detail = "Leg " + signal.getLegId() + " needs the withheld digit of signal_sequence "
-                + signal.getSignalSequence() + ".";
-        holdSignal(task, new Problem(ErrorCode.UNAVAILABLE, detail));
     }
 
     /** A posted signal that races with the release succeeds like any other that does not apply to its leg's state. */
@@ -235,19 +227,11 @@ public final class SignalHandler {
 
     private void recordNextSignal(WireCall call, Signal signal) {
         WireLeg leg = Objects.requireNonNull(call.findLeg(signal.getLegId()));
-        proposer.getSignalProgress()
+        proposer.getWatermarks()
                 .recordNextSignal(
                         leg,
                         CallEngine.resolveSignalMicros(leg, signal, proposer),
                         signal.getType() == Signal.Type.HANGUP);
-    }
-
-    private void recordSkippedSignal(WireCall call, Signal signal) {
-        WireLeg leg = Objects.requireNonNull(call.findLeg(signal.getLegId()));
-        if (leg.hasTrunk(Trunks.MANUAL)) {
-            proposer.getSignalProgress()
-                    .recordSkippedSignal(leg, CallEngine.resolveSignalMicros(leg, signal, proposer));
-        }
     }
 
     private void confirmSignal(RequestTask task) {

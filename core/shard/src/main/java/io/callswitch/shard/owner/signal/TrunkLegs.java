@@ -39,7 +39,7 @@ public final class TrunkLegs implements DirectiveBatches.Sender {
     private final TaskQueue tasks;
     private final CallLocks locks;
     private final ShardState state;
-    private final LegLiveness liveness;
+    private final Watermarks watermarks;
 
     /** The newest directive of each leg that waits for an acknowledgment of its own, least recently sent first. */
     private final LinkedHashMap<String, SentDirective> directivesByLeg = new LinkedHashMap<>();
@@ -62,7 +62,7 @@ public final class TrunkLegs implements DirectiveBatches.Sender {
         this.tasks = tasks;
         this.locks = locks;
         this.state = proposer.getAppliedState();
-        this.liveness = proposer.getLiveness();
+        this.watermarks = proposer.getWatermarks();
     }
 
     /** Sends the directive of every live leg, and every unacknowledged release, to the trunks that match. */
@@ -100,7 +100,7 @@ public final class TrunkLegs implements DirectiveBatches.Sender {
         } else if (isTrunkAhead(sent.directive(), ack)) {
             proposeEnd(
                     sent.directive().callNumber(),
-                    call -> CallEngine.endAfterDataLoss(call, liveness::getLastLiveBeforeRecoveryMicros, proposer),
+                    call -> CallEngine.endAfterDataLoss(call, watermarks::getWatermarkBeforeRecoveryMicros, proposer),
                     Name.CALLS_LOST);
             return;
         } else if (ack.getLegUnknown()) {
@@ -121,14 +121,14 @@ public final class TrunkLegs implements DirectiveBatches.Sender {
      */
     public boolean endLegsOfTrunk(String trunk, boolean includesRinging) {
         Predicate<WireLeg> isLost = leg -> leg.getTrunk().equals(trunk);
-        Predicate<WireLeg> isRinging = isLost.and(leg -> !leg.isAnswered() && liveness.mayHavePhone(leg));
+        Predicate<WireLeg> isRinging = isLost.and(leg -> !leg.isAnswered() && watermarks.mayHavePhone(leg));
         boolean complete = true;
         for (CallRecord call : state.getCalls().getActiveCalls()) {
             List<WireLeg> legs = call.wrapState().getLegs();
             if (legs.stream().anyMatch(isLost)
                     && (includesRinging || legs.stream().noneMatch(isRinging))) {
                 complete = false;
-                endLegs(call.getNumber(), isLost, liveness::getLastLiveMicros);
+                endLegs(call.getNumber(), isLost, watermarks::getWatermarkMicros);
             }
         }
         return complete;
@@ -285,8 +285,8 @@ public final class TrunkLegs implements DirectiveBatches.Sender {
                 callNumber,
                 leg -> acksByLegId.containsKey(leg.getLegId()),
                 leg -> Objects.requireNonNull(acksByLegId.get(leg.getLegId())).getLegFinished()
-                        ? liveness.getLastLiveBeforeRecoveryMicros(leg)
-                        : liveness.getLastLiveMicros(leg));
+                        ? watermarks.getWatermarkBeforeRecoveryMicros(leg)
+                        : watermarks.getWatermarkMicros(leg));
     }
 
     private boolean isExpiredDial(LegDirective directive) {
@@ -294,10 +294,10 @@ public final class TrunkLegs implements DirectiveBatches.Sender {
         return call != null && Directives.isExpiredDial(call, directive.legId(), node.getWallMicros());
     }
 
-    private void endLegs(long callNumber, Predicate<WireLeg> isLost, ToLongFunction<WireLeg> getLastLiveMicros) {
+    private void endLegs(long callNumber, Predicate<WireLeg> isLost, ToLongFunction<WireLeg> getWatermarkMicros) {
         proposeEnd(
                 callNumber,
-                call -> CallEngine.endLostLegs(call, isLost, getLastLiveMicros, proposer),
+                call -> CallEngine.endLostLegs(call, isLost, getWatermarkMicros, proposer),
                 Name.LOST_LEG_ENTRIES);
     }
 

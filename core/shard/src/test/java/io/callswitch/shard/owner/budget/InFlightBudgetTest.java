@@ -16,7 +16,13 @@ class InFlightBudgetTest {
     void admitsNoEntryBehindEndOfLargeCall(int eventCount, boolean expectedCapacity) {
         var budget = new InFlightBudget();
         budget.reserveBytes(InFlightBudget.estimateBytes(new Transition(
-                ByteString.EMPTY, eventCount, List.of(), List.of(), List.of(), CommandResult.getDefaultInstance())));
+                ByteString.EMPTY,
+                eventCount,
+                List.of(),
+                List.of(),
+                List.of(),
+                /* estimate= */ null,
+                CommandResult.getDefaultInstance())));
 
         assertThat(budget.hasCapacity()).isEqualTo(expectedCapacity);
     }

@@ -1,6 +1,7 @@
 package io.callswitch.shard.owner.signal;
 
 import io.callswitch.calls.WireLeg;
+import io.callswitch.calls.hangup.EndTime;
 import io.callswitch.protocol.Trunks;
 import io.callswitch.protocol.proto.ProgressReport;
 import io.callswitch.shard.owner.SwitchContext;
@@ -15,28 +16,32 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * When each leg of a shard was last known to be live. If its trunk had no unconfirmed hangup at some time, and the shard
- * has applied none, the phone had not hung up by then.
+ * The watermark of each leg of a shard: the time before which the owner has applied all of its signals.
+ *
+ * <p>A trunk keeps each signal until it is saved, and reports the age of its oldest one. The report is created after its request, so
+ * no delay can make {@code request.time_micros - age} too late. It covers a leg only if it is from a process that has had the phone.
  */
-public final class LegLiveness {
+public final class Watermarks {
     private static final long SAVE_INTERVAL_MICROS = 1_000_000;
-    private static final long LEG_REPORT_LIFETIME_MICROS = 2_000_000;
+    private static final long RECORD_LIFETIME_MICROS = 2_000_000;
 
     private final SwitchContext node;
     private final long generation;
-    private final SignalProgress signals;
+    private final ManualRetries manualRetries;
     private final TrunkProgressTable table = new TrunkProgressTable();
     private final Map<String, TrunkProgress> unsavedByTrunk = new LinkedHashMap<>();
 
-    /** Oldest first. */
+    /** Both are in the order of their expiry. */
     private final SequencedMap<LegKey, LegReport> legReports = new LinkedHashMap<>();
+
+    private final SequencedMap<String, NextSignal> nextSignalsByLegId = new LinkedHashMap<>();
 
     private List<TrunkProgress> unsavedLegacyRecords;
     private long saveAtMicros = Long.MIN_VALUE;
 
-    public LegLiveness(SwitchContext node, ShardState state, long generation, SignalProgress signals) {
+    public Watermarks(SwitchContext node, ShardState state, long generation, ManualRetries manualRetries) {
         this.node = node;
-        this.signals = signals;
+        this.manualRetries = manualRetries;
         this.generation = generation;
         state.getTrunkProgress().listRecords().forEach(table::putRecord);
         unsavedLegacyRecords = state.estimateLegacyProgress();
@@ -66,38 +71,78 @@ public final class LegLiveness {
     }
 
     public void recordLegReports(String trunk, ProgressReport report) {
-        long nowMicros = node.getMonotonicMicros();
-        while (!legReports.isEmpty() && legReports.firstEntry().getValue().expiresAtMicros() <= nowMicros) {
-            legReports.pollFirstEntry();
-        }
-        long requestMicros = report.getRequest().getTimeMicros();
         for (String legId : report.getRequest().getLegIdsList()) {
-            long ageMicros = report.getSignalAgeMicrosByLegOrDefault(legId, 0);
             legReports.putLast(
                     new LegKey(trunk, legId),
                     new LegReport(
                             report.containsSignalAgeMicrosByLeg(legId),
-                            // A trunk of release 0.2.0 reports no count, and must not block the leg's digits forever.
-                            report.getSentDigitCountByLegOrDefault(
-                                    legId, report.containsSignalAgeMicrosByLeg(legId) ? Long.MAX_VALUE : 0),
-                            requestMicros - ageMicros,
-                            requestMicros - Math.max(ageMicros, report.getDigitAgeMicrosByLegOrDefault(legId, 0)),
-                            nowMicros + LEG_REPORT_LIFETIME_MICROS));
+                            report.getSentDigitCountByLegOrDefault(legId, 0),
+                            report.getRequest().getTimeMicros() - report.getSignalAgeMicrosByLegOrDefault(legId, 0),
+                            node.getMonotonicMicros() + RECORD_LIFETIME_MICROS));
+        }
+    }
+
+    /** Records that the next signal of {@code leg} occurred at {@code timeMicros}, and has arrived but waits or was refused. */
+    void recordNextSignal(WireLeg leg, long timeMicros, boolean hangup) {
+        long expiresAtMicros = node.actionClock().getMonotonicMicros() + RECORD_LIFETIME_MICROS;
+        nextSignalsByLegId.putLast(
+                leg.getLegId(), new NextSignal(leg.getLastSignalSequence() + 1, timeMicros, hangup, expiresAtMicros));
+    }
+
+    /** Runs once a tick. */
+    public void removeExpiredRecords(long nowMicros) {
+        while (!legReports.isEmpty() && legReports.firstEntry().getValue().expiresAtMicros() <= nowMicros) {
+            legReports.pollFirstEntry();
+        }
+        while (!nextSignalsByLegId.isEmpty()
+                && nextSignalsByLegId.firstEntry().getValue().expiresAtMicros() <= nowMicros) {
+            nextSignalsByLegId.pollFirstEntry();
         }
     }
 
     /** The manual trunk has no phone that could hold a signal back. */
-    public long getLastLiveMicros(WireLeg leg) {
+    public long getWatermarkMicros(WireLeg leg) {
         String trunk = leg.getTrunk();
         if (trunk.equals(Trunks.MANUAL)) {
             return Long.MAX_VALUE;
         }
         LegReport report = findReport(leg);
+        NextSignal next = findNextSignal(leg);
         return Math.max(
                 Math.max(
                         table.getConfirmedThroughMicros(trunk, leg.getLastActivityMicros(), generation),
                         node.trunks().getPartialProgressMicros(leg)),
-                Math.max(signals.getNextSignalMicros(leg), report == null ? 0 : report.confirmedThroughMicros()));
+                Math.max(next == null ? 0 : next.timeMicros(), report == null ? 0 : report.watermarkMicros()));
+    }
+
+    /**
+     * Returns whether {@code leg} may have an unapplied signal before {@code timeMicros}. The periodic reports cannot cover the last
+     * {@link EndTime#MAX_UNCONFIRMED_MICROS}. That interval counts only if a signal in it could change more than a duration: an
+     * answer, or a key of a gather.
+     */
+    public boolean mayLackSignals(WireLeg leg, long timeMicros) {
+        // Two signals' own times cannot both be the later one, so two hangups never wait for each other.
+        NextSignal next = findNextSignal(leg);
+        if (next != null) {
+            return next.timeMicros() < timeMicros;
+        }
+        if (leg.hasTrunk(Trunks.MANUAL)) {
+            return manualRetries.mayRetrySignalBefore(timeMicros);
+        }
+        long requiredMicros = leg.isAnswered() && !leg.hasGather()
+                ? Math.min(timeMicros, node.actionClock().getWallMicros() - EndTime.MAX_UNCONFIRMED_MICROS)
+                : timeMicros;
+        return leg.getLastActivityMicros() < requiredMicros && getWatermarkMicros(leg) < requiredMicros;
+    }
+
+    public boolean hasPendingHangup(WireLeg leg, long timeMicros) {
+        NextSignal next = findNextSignal(leg);
+        return next != null && next.hangup() && next.timeMicros() < timeMicros;
+    }
+
+    private @Nullable NextSignal findNextSignal(WireLeg leg) {
+        NextSignal next = nextSignalsByLegId.isEmpty() ? null : nextSignalsByLegId.get(leg.getLegId());
+        return next != null && next.signalSequence() == leg.getLastSignalSequence() + 1 ? next : null;
     }
 
     /** A trunk that has no phone for {@code leg} has lost it, unless the leg was never dialed. */
@@ -108,18 +153,9 @@ public final class LegLiveness {
                 : null;
     }
 
-    /**
-     * Returns whether the owner has every digit before the gather deadline of {@code leg}. Only a report on the leg covers digits, so that a delayed digit never turns a bill into an estimate.
-     */
+    /** Returns whether the owner has every key before the gather deadline of {@code leg}. */
     public boolean hasAllDigits(WireLeg leg) {
-        if (leg.hasTrunk(Trunks.MANUAL)) {
-            return !signals.mayLackSignals(leg, leg.getGatherDeadlineMicros());
-        }
-        if (!mayHavePhone(leg)) {
-            return true;
-        }
-        LegReport report = findReport(leg);
-        return report != null && report.digitsConfirmedMicros() >= leg.getGatherDeadlineMicros();
+        return !mayHavePhone(leg) || !mayLackSignals(leg, leg.getGatherDeadlineMicros());
     }
 
     /** Returns whether the trunk of {@code leg} is known to have its first {@code digitCount} sent digits. */
@@ -129,7 +165,7 @@ public final class LegLiveness {
     }
 
     /** Ignores the reports since the last recovery, which may have lost a hangup that the trunk counts as confirmed. */
-    public long getLastLiveBeforeRecoveryMicros(WireLeg leg) {
+    public long getWatermarkBeforeRecoveryMicros(WireLeg leg) {
         return table.getConfirmedThroughMicros(leg.getTrunk(), leg.getLastActivityMicros(), generation - 1);
     }
 
@@ -157,10 +193,7 @@ public final class LegLiveness {
 
     private record LegKey(String trunk, String legId) {}
 
-    private record LegReport(
-            boolean hasPhone,
-            long deliveredDigitCount,
-            long confirmedThroughMicros,
-            long digitsConfirmedMicros,
-            long expiresAtMicros) {}
+    private record LegReport(boolean hasPhone, long deliveredDigitCount, long watermarkMicros, long expiresAtMicros) {}
+
+    private record NextSignal(long signalSequence, long timeMicros, boolean hangup, long expiresAtMicros) {}
 }

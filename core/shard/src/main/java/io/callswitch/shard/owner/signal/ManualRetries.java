@@ -1,0 +1,88 @@
+package io.callswitch.shard.owner.signal;
+
+import io.callswitch.calls.WireLeg;
+import io.callswitch.protocol.Trunks;
+import io.callswitch.shard.owner.SwitchContext;
+
+/** The trunk {@code manual} reports no watermark. Instead its senders get a fixed period to retry after an outage of the owner. */
+public final class ManualRetries {
+    private static final long RETRY_PERIOD_MICROS = 3_000_000;
+
+    /** Exceeds the duration of a handoff, during which no request fails. */
+    private static final long MIN_OUTAGE_MICROS = 300_000;
+
+    /** A shorter stall of the owner, as for a garbage collection, delays requests without failing them. */
+    private static final long MAX_STALL_MICROS = 1_000_000;
+
+    private final SwitchContext node;
+    private long lastTickMicros;
+    private long lastServingTickMicros;
+
+    /** The monotonic time since which the owner has served without an interruption. */
+    private long servingSinceMicros;
+
+    /** A signal from before this monotonic time has had an uninterrupted retry period, which no later outage repeats. */
+    private long retriedThroughMicros = Long.MIN_VALUE;
+
+    /** The monotonic time at which the last failover, or stall of over {@link #MAX_STALL_MICROS}, ended. */
+    private long outageEndMicros;
+
+    public ManualRetries(SwitchContext node, boolean followsHandoff) {
+        this.node = node;
+        lastTickMicros = node.getMonotonicMicros();
+        servingSinceMicros = lastTickMicros;
+        lastServingTickMicros = lastTickMicros;
+        outageEndMicros = lastTickMicros - (followsHandoff ? 2 * RETRY_PERIOD_MICROS : 0);
+    }
+
+    /** Runs once a tick. */
+    public void checkTimeouts(long nowMicros, boolean serving) {
+        if (!serving || wasPaused(nowMicros)) {
+            servingSinceMicros = nowMicros;
+        }
+        if (isStalled(nowMicros)) {
+            outageEndMicros = nowMicros;
+        }
+        if (serving) {
+            lastServingTickMicros = nowMicros;
+        }
+        // A timer that fires before the next tick can stall the owner, so the period counts as complete one tick early.
+        long retryStartMicros = nowMicros + node.settings().tickMicros() - RETRY_PERIOD_MICROS;
+        if (retryStartMicros >= servingSinceMicros) {
+            retriedThroughMicros = retryStartMicros;
+        }
+        lastTickMicros = nowMicros;
+    }
+
+    /** Returns for how long the owner has served without an interruption. */
+    public long getServingMicros() {
+        long nowMicros = node.actionClock().getMonotonicMicros();
+        return wasPaused(nowMicros) ? 0 : nowMicros - servingSinceMicros;
+    }
+
+    /** Returns whether {@code timeMicros} precedes the end of an outage whose retry period still runs. */
+    boolean mayRetrySignalBefore(long timeMicros) {
+        long ageMicros = node.actionClock().getWallMicros() - timeMicros;
+        long servingMicros = getServingMicros();
+        return servingMicros < RETRY_PERIOD_MICROS
+                && ageMicros > servingMicros + MIN_OUTAGE_MICROS
+                && node.actionClock().getMonotonicMicros() - ageMicros > retriedThroughMicros;
+    }
+
+    /** Returns whether {@code leg} is on the manual trunk, and existed in an outage whose retry period still runs. */
+    boolean isInRetryPeriod(WireLeg leg) {
+        long nowMicros = node.actionClock().getMonotonicMicros();
+        long elapsedMicros = isStalled(nowMicros) ? 0 : nowMicros - outageEndMicros;
+        return elapsedMicros < RETRY_PERIOD_MICROS
+                && leg.hasTrunk(Trunks.MANUAL)
+                && node.actionClock().getWallMicros() - leg.getCreatedAtMicros() > elapsedMicros + MIN_OUTAGE_MICROS;
+    }
+
+    private boolean isStalled(long nowMicros) {
+        return nowMicros - lastServingTickMicros > node.settings().tickMicros() + MAX_STALL_MICROS;
+    }
+
+    private boolean wasPaused(long nowMicros) {
+        return nowMicros - lastTickMicros > node.settings().tickMicros() + MIN_OUTAGE_MICROS;
+    }
+}

@@ -1,0 +1,154 @@
+package io.callswitch.simulation;
+
+import static io.callswitch.simulation.cluster.SimulationSettings.SECOND_MICROS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
+
+import io.callswitch.protocol.Trunks;
+import io.callswitch.protocol.proto.CallState;
+import io.callswitch.protocol.proto.CommandResult;
+import io.callswitch.protocol.proto.Event;
+import io.callswitch.protocol.proto.Event.Reason;
+import io.callswitch.protocol.proto.EventType;
+import io.callswitch.protocol.proto.Signal;
+import io.callswitch.protocol.proto.TrunkMessage;
+import io.callswitch.simulation.cluster.SimulatedNode;
+import java.util.ArrayList;
+import java.util.List;
+import org.assertj.core.groups.Tuple;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The bills of a trunk that is cut off, and then returns. */
+class CorrectionScenariosTest {
+    private static final String TRUNK_ID = Trunks.toPeerId(Trunks.SIMULATOR);
+
+    @AutoClose
+    private final Scenario scenario = new Scenario(1);
+
+    CorrectionScenariosTest() {
+        runSeconds(2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void correctsEachBillOnceAfterCutThatOutlastsTrunkTimeout(boolean restartsNodes) {
+        CommandResult talking = originateCall("talk-52000");
+        CommandResult live = originateCall("100");
+        CommandResult caller = originateCall("talk-3000");
+        CommandResult agent = dialManualAgent(caller);
+        runSeconds(2);
+        scenario.simulation.getNetwork().isolate(TRUNK_ID);
+        runSeconds(30);
+        scenario.postSignal(agent, 1, Signal.Type.HANGUP);
+        runSeconds(35);
+        restartNodesIf(restartsNodes);
+        scenario.simulation.getNetwork().heal();
+        runSeconds(5);
+        restartNodesIf(restartsNodes);
+
+        assertThat(listBills(EventType.LEG_HANGUP))
+                .containsExactlyInAnyOrder(
+                        tuple(talking.getLegId(), Reason.TRUNK_LOST, 2L),
+                        tuple(live.getLegId(), Reason.TRUNK_LOST, 2L),
+                        tuple(caller.getLegId(), Reason.TRUNK_LOST, 2L),
+                        tuple(agent.getLegId(), Reason.HANGUP, 32L));
+        assertThat(listBills(EventType.BILL_CORRECTED))
+                .hasSize(4)
+                .contains(
+                        tuple(talking.getLegId(), Reason.HANGUP, 52L),
+                        tuple(caller.getLegId(), Reason.HANGUP, 3L),
+                        tuple(agent.getLegId(), Reason.PEER_HANGUP, 3L))
+                .containsAnyOf(
+                        tuple(live.getLegId(), Reason.TRUNK_LOST, 72L), tuple(live.getLegId(), Reason.TRUNK_LOST, 73L));
+        String correctionId =
+                scenario.getEvents(EventType.BILL_CORRECTED).getFirst().getCallId();
+        assertThat(scenario.readCall(correctionId).getStatus()).isEqualTo(CallState.Status.ENDED);
+    }
+
+    @Test
+    void correctsPeerOfLegThatMovedToAnotherShardAndIsStillLive() {
+        CommandResult caller = originateCall("100");
+        CommandResult agent = dialManualAgent(caller);
+        runSeconds(2);
+        scenario.simulation.getNetwork().isolate(TRUNK_ID);
+        runSeconds(8);
+        scenario.postSignal(agent, 1, Signal.Type.HANGUP);
+        runSeconds(1);
+        scenario.joinCalls(
+                scenario.createCallOnOtherNode(caller.getCallId(), "").getCallId(), "bridge", caller.getCallId());
+        scenario.simulation.getNetwork().heal();
+        runSeconds(3);
+
+        assertThat(listBills(EventType.BILL_CORRECTED)).containsExactly(tuple(agent.getLegId(), Reason.HANGUP, 10L));
+    }
+
+    @Test
+    void correctsBillAfterItsCallHasExpired() {
+        CommandResult call = originateCall("talk-10000");
+        runSeconds(2);
+        scenario.simulation.getNetwork().isolate(TRUNK_ID);
+        runSeconds(1000);
+        scenario.simulation.getNetwork().heal();
+        runSeconds(5);
+
+        assertThat(listBills(EventType.BILL_CORRECTED)).containsExactly(tuple(call.getLegId(), Reason.HANGUP, 10L));
+    }
+
+    @Test
+    void keepsEstimateOfRestartedTrunkAndStopsAsking() {
+        originateCall("talk-10000");
+        runSeconds(2);
+        scenario.simulation.getNetwork().isolate(TRUNK_ID);
+        runSeconds(70);
+        scenario.phones.restartProcess();
+        List<TrunkMessage> recordRequests = new ArrayList<>();
+        scenario.simulation.getNetwork().addInterceptor(envelope -> {
+            if (envelope.message() instanceof TrunkMessage message
+                    && message.getProgressRequestsList().stream().anyMatch(request -> request.getRecordsRequested())) {
+                recordRequests.add(message);
+            }
+            return true;
+        });
+        scenario.simulation.getNetwork().heal();
+        runSeconds(10);
+
+        assertThat(recordRequests).hasSize(1);
+        assertThat(listBills(EventType.BILL_CORRECTED)).isEmpty();
+    }
+
+    private void restartNodesIf(boolean restarts) {
+        if (restarts) {
+            scenario.cluster.getNodes().forEach(node -> node.getMachine().losePower());
+            scenario.cluster.getNodes().forEach(SimulatedNode::startIfStopped);
+        }
+        runSeconds(5);
+    }
+
+    private CommandResult originateCall(String number) {
+        return scenario.sendCommand("", "{'type':'originate','to':'" + number + "'}");
+    }
+
+    private CommandResult dialManualAgent(CommandResult caller) {
+        CommandResult agent = scenario.sendCommand(caller.getCallId(), "{'type':'dial','to':'1','trunk':'manual'}");
+        scenario.sendLegCommand(agent.getCallId(), "answer", agent.getLegId());
+        return agent;
+    }
+
+    /** Returns the leg, the reason and the rounded talk time in seconds. */
+    private List<Tuple> listBills(EventType type) {
+        return scenario.getEvents(type).stream()
+                .map(event -> tuple(event.getLegId(), event.getReason(), Math.round(getTalkMicros(event) / 1e6)))
+                .toList();
+    }
+
+    private static long getTalkMicros(Event event) {
+        return event.getBill().getEndedAtMicros() - event.getBill().getLeg().getAnsweredAtMicros();
+    }
+
+    private void runSeconds(long seconds) {
+        scenario.simulation.runFor(seconds * SECOND_MICROS);
+    }
+}
