@@ -4,6 +4,7 @@ import static io.callswitch.checker.BillingClock.TOLERANCE_MICROS;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Checks one leg's bill against its events, its cause and its phone's record. */
@@ -18,10 +19,13 @@ final class BillRules {
     /** The signals that have no event because a later command was applied first. */
     private final List<HoldRules.Change> overtakenHolds = new ArrayList<>(0);
 
+    /** The hold signals after the leg's last signal with an event, which only a correction counts. */
+    private final List<HoldRules.Change> unappliedHolds = new ArrayList<>(0);
+
     private long overtakenAnswerMicros;
     private boolean overtakenAnswerConfirmed;
-    private boolean hasUnconfirmedHold;
     private boolean hasUnknownSignals;
+    private boolean hasUnorderedHold;
     private long holdMillis;
     private long ringingAtMicros;
     private long answeredAtMicros;
@@ -38,11 +42,14 @@ final class BillRules {
         this.clock = new BillingClock(createdAtMicros);
     }
 
-    void applyEvent(Event event) {
+    void applyEvent(Event event, long version) {
         long billedMicros = clock.applyEvent(event);
         switch (event.type()) {
-            case "leg.held", "leg.unheld" ->
-                holds.addChange(billedMicros, event.type().equals("leg.held"));
+            case "leg.held", "leg.unheld" -> {
+                holds.applyEvent(event, billedMicros, version);
+                hasUnorderedHold |= event.signalSequence() != 0
+                        && event.getOccurredAtMicros() < clock.getLastCommandMicros() - TOLERANCE_MICROS;
+            }
             case "leg.ringing" -> ringingAtMicros = billedMicros;
             case "leg.answered" -> {
                 answeredAtMicros = billedMicros;
@@ -53,8 +60,21 @@ final class BillRules {
         }
     }
 
-    BillingClock getClock() {
-        return clock;
+    HoldRules getHolds() {
+        return holds;
+    }
+
+    boolean isEstimated() {
+        return estimated;
+    }
+
+    /** Returns whether the bill is an estimate that no record can correct, because the order of its holds is unknown. */
+    boolean mayHaveInexactHolds() {
+        return hasUnorderedHold || exceedsRetainedHolds();
+    }
+
+    private boolean exceedsRetainedHolds() {
+        return holds.getChangeCount() + overtakenHolds.size() > HoldRules.RETAINED_HOLD_COUNT;
     }
 
     /** Notes that the history does not record every signal of the leg. */
@@ -67,15 +87,39 @@ final class BillRules {
         if (signal.occurredAtMicros() == 0 || signal.occurredAtMicros() >= clock.getLastCommandMicros()) {
             return;
         }
-        long billedMicros =
-                Math.max(clock.getLastActivityMicros(), signal.occurredAtMicros() + clock.getCorrectionMicros());
+        long billedMicros = computeBilledMicros(signal);
         if (signal.type().equals("answer") && overtakenAnswerMicros == 0) {
             overtakenAnswerMicros = billedMicros;
             overtakenAnswerConfirmed = confirmed;
         } else if (signal.type().endsWith("hold")) {
-            overtakenHolds.add(new HoldRules.Change(billedMicros, signal.type().equals("hold")));
-            hasUnconfirmedHold |= !confirmed && billedMicros < endedAtMicros;
+            holds.addSkippedSignal(overtakenHolds, signal, billedMicros, confirmed);
         }
+    }
+
+    /** Adds a signal that the leg's release overtook, also after {@link #addSkippedSignal}. */
+    void addUnappliedSignal(Observation.Signal signal) {
+        if (signal.type().endsWith("hold") && holds.mayBeOverruled(signal)) {
+            holds.addSkippedSignal(unappliedHolds, signal, computeBilledMicros(signal), /* confirmed= */ true);
+        } else if (signal.type().endsWith("hold")) {
+            unappliedHolds.add(new HoldRules.Change(
+                    computeBilledMicros(signal), signal.type().equals("hold"), /* certain= */ true));
+        }
+    }
+
+    /** Returns whether a corrected bill counts every hold of the leg, after {@link #checkSkippedSignals}. */
+    boolean matchesCorrectedHold(long correctedMillis, long answerMicros, long endMicros) {
+        HoldRules.Total total = holds.sumHolds(
+                Stream.concat(overtakenHolds.stream(), unappliedHolds.stream())
+                        .filter(hold -> answerMicros != 0 && hold.timeMicros() >= answerMicros)
+                        .toList(),
+                endMicros);
+        long errorMicros =
+                Math.abs(correctedMillis * MICROS_PER_MILLI - Math.clamp(endMicros - answerMicros, 0, total.micros()));
+        return createdAtMicros == 0 || hasUnknownSignals || errorMicros < total.toleranceMicros() + MICROS_PER_MILLI;
+    }
+
+    private long computeBilledMicros(Observation.Signal signal) {
+        return Math.max(clock.getLastActivityMicros(), signal.occurredAtMicros() + clock.getCorrectionMicros());
     }
 
     /** Checks the bill in {@code hangup}, after {@link #applyEvent}. */
@@ -144,10 +188,8 @@ final class BillRules {
                         && hold.timeMicros() < answeredAtMicros
                         && hold.timeMicros() >= answeredAtMicros - TOLERANCE_MICROS);
         overtakenHolds.removeIf(hold -> hold.timeMicros() < answeredAtMicros);
-        boolean mayHaveDroppedHolds =
-                estimated && holds.getChangeCount() + overtakenHolds.size() > HoldRules.RETAINED_HOLD_COUNT;
-        boolean mayLackHolds =
-                clock.getLastCommandMicros() != 0 && (!allRecorded || hasUnconfirmedHold || holdRacesAnswer);
+        boolean mayHaveDroppedHolds = estimated && exceedsRetainedHolds();
+        boolean mayLackHolds = holds.hasCommands() && (!allRecorded || holdRacesAnswer);
         HoldRules.Total total = holds.sumHolds(overtakenHolds, endedAtMicros);
         long toleranceMicros =
                 mayHaveDroppedHolds || mayLackHolds ? total.micros() + talkMicros : total.toleranceMicros();

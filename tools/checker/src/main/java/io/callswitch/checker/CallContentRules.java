@@ -45,8 +45,9 @@ final class CallContentRules {
         if (hangupCause != null) {
             call.removeLeg(legId);
         }
-        legUpdates.add(
-                new LegUpdate(legId, (legs, commandNumber) -> legs.applyEvent(event, commandNumber, hangupCause)));
+        long version = call.getVersion();
+        legUpdates.add(new LegUpdate(
+                legId, (legs, commandNumber) -> legs.applyEvent(event, version, commandNumber, hangupCause)));
     }
 
     private void addLegs(CallModel call, Event event) {

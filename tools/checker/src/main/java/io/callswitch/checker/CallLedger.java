@@ -7,6 +7,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Checks sequences, ownership and the causality of joins and splits, over the events in offset order. */
 final class CallLedger {
@@ -20,13 +21,20 @@ final class CallLedger {
     private final CallContentRules contentRules;
     private final CallResultRules resultRules;
     private final EstimateRules estimateRules;
+    private final CorrectionRules corrections;
     private final IdMap<CallModel> liveCalls = new IdMap<>();
     private final FinishedIds closedCalls;
 
-    CallLedger(Findings findings, CheckerSettings settings, EventWindow window, CallContentRules contentRules) {
+    CallLedger(
+            Findings findings,
+            CheckerSettings settings,
+            EventWindow window,
+            CallContentRules contentRules,
+            CorrectionRules corrections) {
         this.findings = findings;
         this.window = window;
         this.contentRules = contentRules;
+        this.corrections = corrections;
         resultRules = new CallResultRules(findings);
         estimateRules = new EstimateRules(findings);
         closedCalls = new FinishedIds(settings.finishedIdWindow());
@@ -37,6 +45,8 @@ final class CallLedger {
         CallModel call = liveCalls.findValue(event.callId());
         if (call == null && reportIfClosed(event.callId(), event)) {
             subjects.add(new Subject(createLineage(event, List.of()), event.agentIds(), event.queue()));
+        } else if (event.type().equals(CorrectionRules.EVENT_TYPE)) {
+            subjects.add(new Subject(applyCorrection(call, event), event.agentIds(), event.queue()));
         } else {
             if (call == null) {
                 call = event.type().equals("call.joined") ? joinCalls(event, subjects) : createCall(event);
@@ -44,6 +54,9 @@ final class CallLedger {
             }
             subjects.addFirst(new Subject(call.lineage, event.agentIds(), event.queue()));
             advanceCall(call, event);
+            if (event.type().equals("leg.hangup")) {
+                corrections.applyHangup(call, event, resultRules.isReleasedByPeer(call, event.legId()));
+            }
             contentRules.applyEvent(call, event);
             resultRules.applyEvent(call, event);
             estimateRules.applyEvent(call, event);
@@ -87,6 +100,17 @@ final class CallLedger {
                 subjects,
                 event.isJoinOrSplit() ? event.data().sources() : List.of(),
                 event.isJoinOrSplit() ? event.data().targets() : List.of());
+    }
+
+    /** A correction is the only event of its call id, and descends from the call of its hangup. */
+    private Lineage applyCorrection(@Nullable CallModel call, Event event) {
+        if (call != null || event.sequence() != 1) {
+            findings.report(Rule.SEQUENCE_MISMATCH, event + " is not the first event of a new call id");
+        } else {
+            closedCalls.putValue(event.callId(), ENDED);
+        }
+        Lineage source = corrections.applyCorrection(event);
+        return createLineage(event, source == null ? List.of() : List.of(source));
     }
 
     private CallModel createCall(Event event) {
@@ -134,6 +158,7 @@ final class CallLedger {
         for (CallModel source : sources) {
             target.legIds.addAll(source.legIds);
             target.activities.putAll(source.activities);
+            target.baseVersion = Math.max(target.baseVersion, source.getVersion());
         }
         List<RelatedCall> targets = event.data().targets();
         if (sources.size() < 2
@@ -168,6 +193,7 @@ final class CallLedger {
             var target = new CallModel(lineage, source.complete);
             target.legIds.addAll(related.legIds());
             target.pendingSplit = split;
+            target.baseVersion = source.getVersion();
             split.pendingTargetIds().add(related.callId());
             if (reportIfClosed(related.callId(), event) || liveCalls.findValue(related.callId()) != null) {
                 findings.report(Rule.TARGET_BEFORE_SPLIT, event + " follows events of its target " + related.callId());

@@ -1,7 +1,9 @@
 package io.callswitch.checker;
 
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +19,15 @@ final class CallModel {
     final boolean complete;
 
     final ReleaseCauses releaseCauses = new ReleaseCauses();
+
+    /** The legs that hung up in this call with an estimate. */
+    final List<EstimatedLeg> estimatedLegs = new ArrayList<>(0);
+
+    @Nullable
+    Event previousHangup;
+
+    /** The highest version of the call's sources. */
+    long baseVersion;
 
     long sequence;
     long epoch;
@@ -49,6 +60,11 @@ final class CallModel {
     CallModel(Lineage lineage, boolean complete) {
         this.lineage = lineage;
         this.complete = complete;
+    }
+
+    /** Returns the version of the latest event, which orders it among the events of the call's ancestors. */
+    long getVersion() {
+        return complete ? baseVersion + sequence : Checker.NO_VERSION;
     }
 
     /** {@code legId} must not be empty. */

@@ -5,15 +5,10 @@ import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** Checks masking, release, abandonment and queue changes, in the cases that the events alone make certain. */
+/** Checks release, abandonment and queue changes, in the cases that the events alone make certain. */
 final class CallResultRules {
-    static final String MASK = "X";
-
     private final Findings findings;
     private final Map<String, Party> parties = new HashMap<>();
-
-    /** The live legs whose latest gather is sensitive. Few are, so the lookup for each digit and transcript is cheap. */
-    private final Map<String, Masking> maskings = new HashMap<>();
 
     CallResultRules(Findings findings) {
         this.findings = findings;
@@ -37,20 +32,14 @@ final class CallResultRules {
             case "leg.hangup" -> removeParty(call, event);
             case "call.enqueued" -> startStay(call, event);
             case "call.dequeued" -> checkStay(call, event);
-            case "gather.started" -> {
-                maskings.remove(event.legId());
-                if (event.data().sensitive()) {
-                    maskings.put(event.legId(), new Masking(event.data()));
-                }
-            }
-            case "gather.finished", "masking.stopped" -> {
-                if (!event.requestId().isEmpty()) {
-                    maskings.remove(event.legId());
-                }
-            }
-            case "dtmf.received", "speech.transcribed" -> checkMasking(event);
             default -> {}
         }
+    }
+
+    /** Returns whether the leg is a dialed party outside a conference, which the hangup of its only peer would release. */
+    boolean isReleasedByPeer(CallModel call, String legId) {
+        Party party = parties.get(legId);
+        return party != null && party.releasedIfAlone && !party.everEnqueued && !call.conference;
     }
 
     private void startCall(CallModel call, Event event) {
@@ -92,7 +81,6 @@ final class CallResultRules {
                 && endedAtMicros < call.stayAnsweredAtMicros) {
             call.stayAnswered = false;
         }
-        maskings.remove(event.legId());
         boolean talked =
                 event.data().answeredAt() != null && event.data().reason().equals("hangup");
         if (talked && !ReleaseCauses.isInaudible(party.role) && call.legIds.size() == 1) {
@@ -139,22 +127,6 @@ final class CallResultRules {
         }
     }
 
-    private void checkMasking(Event event) {
-        Masking masking = maskings.get(event.legId());
-        if (masking == null || masking.remainingDigitCount == 0) {
-            return;
-        }
-        String digit = event.data().digit();
-        if (digit != null && digit.equals(masking.terminator)) {
-            masking.remainingDigitCount = 0;
-            return;
-        }
-        masking.remainingDigitCount -= digit == null ? 0 : 1;
-        if (!MASK.equals(digit == null ? event.data().text() : digit)) {
-            findings.report(Rule.SENSITIVE_INPUT_SAVED, event + " is not masked");
-        }
-    }
-
     private Party getParty(String legId) {
         return parties.computeIfAbsent(legId, _ -> new Party());
     }
@@ -170,15 +142,5 @@ final class CallResultRules {
         String releaseTime;
 
         long aloneAtMicros;
-    }
-
-    private static final class Masking {
-        final @Nullable String terminator;
-        int remainingDigitCount;
-
-        Masking(Event.Data gather) {
-            terminator = gather.terminator();
-            remainingDigitCount = gather.maxDigits();
-        }
     }
 }

@@ -18,6 +18,9 @@ import tools.jackson.databind.JsonNode;
  * reference} instead.
  */
 public final class Checker {
+    /** The version of a signal that states none. */
+    public static final long NO_VERSION = -1;
+
     private static final long NOT_STARTED = Long.MIN_VALUE;
     private static final int PARALLEL_BATCH_SIZE = 1024;
     private static final int MAX_DELIVERY_BATCH_SIZE = 128;
@@ -183,10 +186,12 @@ public final class Checker {
      * @param type the API's name, such as {@code playback_finished}
      * @param occurredAtMicros its {@code occurred_at} since the Unix epoch, or 0 if it has none
      * @param digit the key of a {@code dtmf} signal, or an empty string
+     * @param appliedVersion the version of the latest directive or event that its phone had received, or {@link #NO_VERSION}
      */
-    public void recordSignal(String legId, long signalSequence, String type, long occurredAtMicros, String digit) {
+    public void recordSignal(
+            String legId, long signalSequence, String type, long occurredAtMicros, String digit, long appliedVersion) {
         SignalTracker.checkType(type);
-        var signal = new Observation.Signal(legId, signalSequence, type, occurredAtMicros, digit);
+        var signal = new Observation.Signal(legId, signalSequence, type, occurredAtMicros, digit, appliedVersion);
         submitLegInput(signal, new LegUpdate(legId, (legs, _) -> legs.addSignal(signal)));
     }
 
@@ -201,6 +206,12 @@ public final class Checker {
     /** Records a phone once the switch has released it or confirmed its hangup. */
     public void recordPhone(PhoneRecord phone) {
         submitLegInput(new Observation.Phone(phone), new LegUpdate(phone.legId(), (legs, _) -> legs.addPhone(phone)));
+    }
+
+    /** Records that a trunk has lost its phones' records, so that an estimate may stay uncorrected. */
+    public void recordTrunkRestart() {
+        stages.getCorrections().recordTrunkRestart();
+        pipeline.submitInput(new Input.Client(new Observation.TrunkRestart(), List.of()));
     }
 
     /** Returns the offset through which unfiltered consumers have received the events. */
@@ -226,8 +237,14 @@ public final class Checker {
 
     /** Returns whether every confirmed command and signal, and every recorded phone, has its event. It scans them all. */
     public boolean hasAllConfirmedEvents() {
-        return pipeline.queryAfterFlush(
-                () -> !commands.hasMissingResults() && legPartitions.stream().noneMatch(LegLedger::hasMissingEvents));
+        return pipeline.queryAfterFlush(() -> !commands.hasMissingResults()
+                && legPartitions.stream().noneMatch(LegLedger::hasMissingEvents)
+                && stages.getCorrections().listUncorrectedLegIds().isEmpty());
+    }
+
+    /** Returns the legs with an estimated bill whose recorded phones require a {@code bill.corrected} that is still missing. */
+    public List<String> listUncorrectedLegIds() {
+        return pipeline.queryAfterFlush(stages.getCorrections()::listUncorrectedLegIds);
     }
 
     /** Returns whether every consumer has received its events through {@code offset}. */
@@ -346,6 +363,7 @@ public final class Checker {
         commands.finish();
         ordersBySubscription.values().forEach(order -> order.verifyThrough(Long.MAX_VALUE));
         legPartitions.forEach(LegLedger::finish);
+        stages.getCorrections().finish();
         streams.forEach(stream -> stream.finish(requiredOffset));
         return new Verdict(
                 findings.getCountsByPromise(),

@@ -10,7 +10,7 @@ import java.util.Objects;
 
 /** Checks that the bill of a phone's own hangup is an estimate only if the events show a cause for that. */
 final class EstimateRules {
-    private static final String MANUAL_TRUNK = "manual";
+    static final String MANUAL_TRUNK = "manual";
 
     private final Findings findings;
     private final Map<String, Leg> legs = new HashMap<>();
@@ -73,19 +73,19 @@ final class EstimateRules {
         final List<PendingEstimate> peerEstimates = new ArrayList<>(0);
         String trunk = "";
         int commandCount;
-        boolean hasDelayedSignal;
+        long commandMicros;
         boolean hasUnorderedHold;
 
         void applyStateChange(Event event) {
             if (event.signalSequence() == 0) {
                 commandCount++;
-            } else {
-                hasDelayedSignal |= isDelayedOrSkewed(event);
-                hasUnorderedHold |= hasDelayedSignal && commandCount > 0;
+                commandMicros = event.getTimeMicros();
+            } else if (event.type().endsWith("held")) {
+                hasUnorderedHold |= event.getOccurredAtMicros() < commandMicros - TOLERANCE_MICROS;
             }
         }
 
-        /** A delayed hold has an unknown order with a command, or a delayed signal precedes the holds that a leg retains. */
+        /** A hold applied by arrival although it preceded a command, or a delayed signal precedes the holds that a leg retains. */
         boolean mayHaveInexactHolds(Event hangup) {
             return hasUnorderedHold
                     || (commandCount > 0 && commandCount + hangup.signalSequence() > HoldRules.RETAINED_HOLD_COUNT);

@@ -80,6 +80,7 @@ record Event(
             @Nullable String gatherId,
             @Nullable String recordingId,
             @Nullable String stayId,
+            @Nullable String sourceCallId,
             String role,
             String trunk) {
         /** Returns the activity whose id this object has. */

@@ -121,6 +121,7 @@ record EventParser(JsonReader reader) {
         String gatherId = null;
         String recordingId = null;
         String stayId = null;
+        String sourceCallId = null;
         String role = "";
         String trunk = "";
         reader.beginObject();
@@ -160,6 +161,7 @@ record EventParser(JsonReader reader) {
                 case "role" -> role = reader.readSymbol();
                 case "trunk" -> trunk = reader.readSymbol();
                 case "stay_id" -> stayId = reader.readString();
+                case "source_call_id" -> sourceCallId = reader.readString();
                 default -> reader.skipValue();
             }
         }
@@ -196,6 +198,7 @@ record EventParser(JsonReader reader) {
                 gatherId,
                 recordingId,
                 stayId,
+                sourceCallId,
                 role,
                 trunk);
     }

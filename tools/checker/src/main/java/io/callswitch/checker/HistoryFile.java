@@ -64,10 +64,16 @@ public final class HistoryFile {
                         line.requestId(), line.status(), line.body().getBytes(UTF_8));
             case Observation.Signal line ->
                 checker.recordSignal(
-                        line.legId(), line.signalSequence(), line.type(), line.occurredAtMicros(), line.digit());
+                        line.legId(),
+                        line.signalSequence(),
+                        line.type(),
+                        line.occurredAtMicros(),
+                        line.digit(),
+                        line.appliedVersion());
             case Observation.SignalConfirmation line ->
                 checker.recordSignalConfirmation(line.legId(), line.signalSequence());
             case Observation.Phone line -> checker.recordPhone(line.phone());
+            case Observation.TrunkRestart _ -> checker.recordTrunkRestart();
             case Observation.EventContent line -> replayEvent(line.json().getBytes(UTF_8));
             case Observation.FeedStart line -> checker.recordFeedStart(line.afterOffset());
             case Observation.Reference _ -> expectsReference = true;

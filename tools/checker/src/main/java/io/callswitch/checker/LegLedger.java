@@ -11,7 +11,7 @@ final class LegLedger {
 
     private final Findings findings;
     private final EventWindow window;
-
+    private final CorrectionRules corrections;
     private final int phoneWindow;
     private final IdMap<LegModel> liveLegs = new IdMap<>();
     private final SequencedMap<String, LegModel> legsAwaitingPhone = new LinkedHashMap<>();
@@ -20,10 +20,10 @@ final class LegLedger {
     private long signalCount;
     private long phoneCount;
 
-    LegLedger(Findings findings, CheckerSettings settings, EventWindow window) {
+    LegLedger(Findings findings, CheckerSettings settings, EventWindow window, CorrectionRules corrections) {
         this.findings = findings;
         this.window = window;
-
+        this.corrections = corrections;
         phoneWindow = settings.phoneWindow();
         endedLegs = new FinishedIds(settings.finishedIdWindow());
     }
@@ -50,7 +50,7 @@ final class LegLedger {
         if (hasEnded(event.legId()) || getLeg(event.legId()).isCreated()) {
             findings.report(Rule.LEG_REUSED, event + " creates leg " + event.legId() + " again");
         }
-        getLeg(event.legId()).markCreated(event.getTimeMicros());
+        getLeg(event.legId()).markCreated(event);
     }
 
     void addAudiblePlayback(String legId, String playbackId) {
@@ -62,13 +62,13 @@ final class LegLedger {
     }
 
     /** {@code commandNumber} is that of the command whose result {@code event} is, or 0. Only a hangup has a {@code hangupCause}. */
-    void applyEvent(Event event, long commandNumber, ReleaseCauses.@Nullable Cause hangupCause) {
+    void applyEvent(Event event, long version, long commandNumber, ReleaseCauses.@Nullable Cause hangupCause) {
         if (hasEnded(event.legId())) {
             findings.report(Rule.LEG_NOT_IN_CALL, event + " names leg " + event.legId() + ", which has hung up");
             return;
         }
         LegModel leg = getLeg(event.legId());
-        leg.applyEvent(event);
+        leg.applyEvent(event, version);
         if (hangupCause != null) {
             leg.checkBill(event, hangupCause);
             leg.getSignals().checkConfirmedBefore(commandNumber);
@@ -145,7 +145,7 @@ final class LegLedger {
     private LegModel getLeg(String legId) {
         LegModel leg = liveLegs.findValue(legId);
         if (leg == null) {
-            leg = new LegModel(legId, findings);
+            leg = new LegModel(legId, findings, corrections);
             liveLegs.putValue(legId, leg);
         }
         return leg;

@@ -1,7 +1,5 @@
 package io.callswitch.checker;
 
-import static io.callswitch.checker.CallResultRules.MASK;
-
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -13,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 final class LegModel {
     private final String legId;
     private final Findings findings;
+    private final CorrectionRules corrections;
     private final SignalTracker signals;
     private final GatherRules gathers;
     private final List<String> audiblePlaybackIds = new ArrayList<>(0);
@@ -20,15 +19,17 @@ final class LegModel {
     private LegState state = LegState.UNKNOWN;
     private BillRules bill;
     private boolean created;
+    private boolean posted;
     private boolean playbacksKnown;
 
-    LegModel(String legId, Findings findings) {
+    LegModel(String legId, Findings findings, CorrectionRules corrections) {
         this.legId = legId;
         this.findings = findings;
+        this.corrections = corrections;
         signals = new SignalTracker(findings);
         gathers = new GatherRules(findings);
         bill = new BillRules(findings, 0);
-        signals.setClock(bill.getClock());
+        signals.setHolds(bill.getHolds());
     }
 
     String getLegId() {
@@ -44,9 +45,15 @@ final class LegModel {
         return created;
     }
 
-    void markCreated(long timeMicros) {
-        bill = new BillRules(findings, timeMicros);
-        signals.setClock(bill.getClock());
+    void markCreated(Event event) {
+        bill = new BillRules(findings, event.getTimeMicros());
+        signals.setHolds(bill.getHolds());
+        String trunk = event.data().trunk();
+        for (Event.Data leg : event.data().legs()) {
+            trunk = legId.equals(leg.legId()) ? leg.trunk() : trunk;
+        }
+        posted = trunk.equals(EstimateRules.MANUAL_TRUNK);
+        bill.getHolds().setPosted(posted);
         created = true;
         playbacksKnown = true;
         state = LegState.CREATED;
@@ -61,17 +68,15 @@ final class LegModel {
         playbacksKnown = false;
     }
 
-    void applyEvent(Event event) {
+    void applyEvent(Event event, long version) {
         if (state != LegState.UNKNOWN && !state.permitsEvent(event.type())) {
             findings.report(Rule.INVALID_LEG_TRANSITION, event + " finds leg " + event.legId() + " in state " + state);
         }
         state = state.applyEvent(event.type());
-        if (event.signalSequence() != 0) {
-            compareSignals(event);
-        }
+        checkOrder(event, event.signalSequence() == 0 ? null : matchSignal(event));
         signals.applyEvent(event, state);
-        bill.applyEvent(event);
-        gathers.applyEvent(event);
+        bill.applyEvent(event, version);
+        gathers.applyEvent(event, version);
         if (event.type().equals("playback.finished") && event.signalSequence() != 0) {
             completedPlaybackIds.add(event.data().getActivity().id());
         }
@@ -86,35 +91,51 @@ final class LegModel {
         long confirmedSequence = signals.getLastConfirmedSequence();
         for (Observation.Signal signal : signals.listPendingSignals(Long.MAX_VALUE)) {
             bill.addSkippedSignal(signal, /* confirmed= */ signal.signalSequence() <= confirmedSequence);
+            bill.addUnappliedSignal(signal);
         }
         bill.checkSkippedSignals(legId, phone);
         if (phone != null) {
             checkPhone(phone);
+            if (bill.isEstimated()) {
+                corrections.addPhone(phone, bill);
+            }
         }
     }
 
-    /** Compares the key in {@code event} with its signal's, and passes the earlier signals without an event to the bill. */
-    private void compareSignals(Event event) {
+    /** Returns the recorded signal of {@code event}, and passes the earlier signals without an event to the bill. */
+    private Observation.@Nullable Signal matchSignal(Event event) {
         List<Observation.Signal> recorded = signals.listPendingSignals(event.signalSequence());
         if (recorded.size() < event.signalSequence() - signals.getLastAppliedSequence()) {
             bill.permitUnknownSignals();
         }
+        Observation.Signal own = null;
         for (Observation.Signal signal : recorded) {
             if (signal.signalSequence() < event.signalSequence()) {
                 bill.addSkippedSignal(signal, /* confirmed= */ true);
-            } else if (!signal.digit().isEmpty() && !signal.digit().equals(MASK)) {
-                String digit = event.data().digit();
-                if (!signal.digit().equals(digit) && !(MASK.equals(digit) && (!created || gathers.mayMaskKeys()))) {
-                    findings.report(Rule.DIGIT_MISMATCH, signal + " became " + event + " with digit " + digit);
+            } else {
+                own = signal;
+            }
+        }
+        return own;
+    }
+
+    private void checkOrder(Event event, Observation.@Nullable Signal own) {
+        switch (event.type()) {
+            case "dtmf.received", "speech.transcribed" ->
+                gathers.applyInput(new GatherRules.Input(event, own, posted), created);
+            case "leg.held", "leg.unheld" -> {
+                if (own != null && bill.getHolds().isOverruled(own)) {
+                    findings.report(Rule.SIGNAL_MISMATCH, event + " undoes a command that its phone had not received");
                 }
             }
+            default -> {}
         }
     }
 
     private void checkPhone(PhoneRecord phone) {
         bill.checkPhone(phone);
         if (phone.releasedAtMicros() != 0) {
-            gathers.checkIgnoredKeys();
+            gathers.reportTimedViolation();
         }
         List<String> heardIds = phone.heardPlaybackIds();
         Set<String> distinctHeardIds = new HashSet<>(heardIds);

@@ -16,6 +16,7 @@ import tools.jackson.databind.JsonNode;
     @JsonSubTypes.Type(value = Observation.Signal.class, name = "signal"),
     @JsonSubTypes.Type(value = Observation.SignalConfirmation.class, name = "signal_confirmation"),
     @JsonSubTypes.Type(value = Observation.Phone.class, name = "phone"),
+    @JsonSubTypes.Type(value = Observation.TrunkRestart.class, name = "trunk_restart"),
     @JsonSubTypes.Type(value = Observation.EventContent.class, name = "event"),
     @JsonSubTypes.Type(value = Observation.FeedStart.class, name = "feed_start"),
     @JsonSubTypes.Type(value = Observation.Reference.class, name = "reference"),
@@ -49,7 +50,8 @@ sealed interface Observation {
             long signalSequence,
             String type,
             long occurredAtMicros,
-            @JsonInclude(JsonInclude.Include.NON_EMPTY) String digit)
+            @JsonInclude(JsonInclude.Include.NON_EMPTY) String digit,
+            long appliedVersion)
             implements Observation {
         @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
         static Signal parseSignal(JsonNode json) {
@@ -59,7 +61,8 @@ sealed interface Observation {
                     fields.signalSequence(),
                     fields.type(),
                     fields.occurredAtMicros(),
-                    json.path("digit").asString(""));
+                    json.path("digit").asString(""),
+                    json.path("applied_version").asLong(Checker.NO_VERSION));
         }
 
         private record RequiredFields(String legId, long signalSequence, String type, long occurredAtMicros) {}
@@ -68,6 +71,8 @@ sealed interface Observation {
     record SignalConfirmation(String legId, long signalSequence) implements Observation {}
 
     record Phone(PhoneRecord phone) implements Observation {}
+
+    record TrunkRestart() implements Observation {}
 
     record EventContent(String json) implements Observation {}
 

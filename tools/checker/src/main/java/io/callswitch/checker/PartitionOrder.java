@@ -131,7 +131,7 @@ final class PartitionOrder {
                                     event.sequence()));
         }
         long highestOrdinal = Math.max(ordinals.end(), ancestorOrdinal);
-        if (event.type().equals("call.ended")) {
+        if (event.type().equals("call.ended") || event.type().equals(CorrectionRules.EVENT_TYPE)) {
             ordinalsByCall.remove(callHash);
         } else if (event.targets().isEmpty()) {
             ordinalsByCall.put(callHash, highestOrdinal);

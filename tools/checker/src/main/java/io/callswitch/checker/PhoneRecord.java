@@ -11,13 +11,24 @@ import tools.jackson.databind.JsonNode;
  * @param hungUpAtMicros the {@code occurred_at} of its hangup signal, or 0 if it sent none
  * @param releasedAtMicros when its trunk released it, or 0 if that time cannot be compared with the cluster's
  * @param heardPlaybackIds one id for each time that it started a playback
+ * @param unused whether its trunk first learned of the leg from its release, and so has no record that could correct a bill
  */
 public record PhoneRecord(
         String legId,
         long answeredAtMicros,
         long hungUpAtMicros,
         long releasedAtMicros,
-        List<String> heardPlaybackIds) {
+        List<String> heardPlaybackIds,
+        boolean unused) {
+    public PhoneRecord(
+            String legId,
+            long answeredAtMicros,
+            long hungUpAtMicros,
+            long releasedAtMicros,
+            List<String> heardPlaybackIds) {
+        this(legId, answeredAtMicros, hungUpAtMicros, releasedAtMicros, heardPlaybackIds, /* unused= */ false);
+    }
+
     public PhoneRecord {
         heardPlaybackIds = List.copyOf(heardPlaybackIds);
     }
@@ -30,7 +41,8 @@ public record PhoneRecord(
                 fields.answeredAtMicros(),
                 fields.hungUpAtMicros(),
                 json.path("released_at_micros").asLong(0),
-                fields.heardPlaybackIds());
+                fields.heardPlaybackIds(),
+                json.path("unused").asBoolean(false));
     }
 
     private record RequiredFields(

@@ -43,6 +43,10 @@ final class ReleaseCauses {
         }
     }
 
+    long getExpiresAtMicros() {
+        return expiresAtMicros;
+    }
+
     /** Returns the time of the join or split that created the call, or of the last departure of an answered party. */
     long getConnectedThroughMicros() {
         return connectedThroughMicros;

@@ -29,7 +29,7 @@ final class SignalTracker {
     private int stateBits = toBit(LegState.UNKNOWN);
 
     private long lastAppliedSequence;
-    private BillingClock clock = new BillingClock(0);
+    private HoldRules holds = new HoldRules();
 
     SignalTracker(Findings findings) {
         this.findings = findings;
@@ -70,8 +70,8 @@ final class SignalTracker {
         return firstPending != null && firstPending.commandCountAtConfirmation != UNCONFIRMED;
     }
 
-    void setClock(BillingClock clock) {
-        this.clock = clock;
+    void setHolds(HoldRules holds) {
+        this.holds = holds;
     }
 
     long getLastAppliedSequence() {
@@ -117,7 +117,7 @@ final class SignalTracker {
             Observation.Signal signal = firstPending.signal;
             firstPending = firstPending.next;
             if (signal.signalSequence() < sequence) {
-                checkOmission(signal, event.getTimeMicros() - clock.getCorrectionMicros());
+                checkOmission(signal);
             } else if (!getEventType(signal).equals(event.type())
                     || (signal.occurredAtMicros() != 0 && signal.occurredAtMicros() != event.getOccurredAtMicros())) {
                 findings.report(
@@ -132,32 +132,28 @@ final class SignalTracker {
     void checkConfirmedBefore(long commandNumber) {
         for (var pending = firstPending; pending != null; pending = pending.next) {
             if (pending.commandCountAtConfirmation < commandNumber) {
-                checkOmission(pending.signal, Long.MAX_VALUE);
+                checkOmission(pending.signal);
             }
         }
     }
 
     boolean hasMissingEvents() {
         return Stream.iterate(firstPending, Objects::nonNull, pending -> pending.next)
-                .anyMatch(pending -> pending.commandCountAtConfirmation != UNCONFIRMED
-                        && requiresEvent(pending.signal, Long.MAX_VALUE));
+                .anyMatch(
+                        pending -> pending.commandCountAtConfirmation != UNCONFIRMED && requiresEvent(pending.signal));
     }
 
-    private void checkOmission(Observation.Signal signal, long latestReceiptMicros) {
-        if (requiresEvent(signal, latestReceiptMicros)) {
+    private void checkOmission(Observation.Signal signal) {
+        if (requiresEvent(signal)) {
             findings.report(Rule.SIGNAL_LOST, signal + " has no event, in the states " + listStates());
         }
     }
 
-    /** Another leg or a command may have finished a playback first. {@code latestReceiptMicros} is on the trunk's clock. */
-    private boolean requiresEvent(Observation.Signal signal, long latestReceiptMicros) {
+    /** Another leg or a command may have finished a playback first. */
+    private boolean requiresEvent(Observation.Signal signal) {
         String eventType = getEventType(signal);
-        boolean overtaken = signal.type().endsWith("hold")
-                && signal.occurredAtMicros() != 0
-                && signal.occurredAtMicros() < clock.getLastCommandMicros()
-                && signal.occurredAtMicros() < latestReceiptMicros - BillingClock.TOLERANCE_MICROS;
         return !eventType.equals(PLAYBACK_FINISHED)
-                && !overtaken
+                && !(signal.type().endsWith("hold") && holds.mayBeOverruled(signal))
                 && listStates().stream().allMatch(state -> state != LegState.UNKNOWN && state.permitsEvent(eventType));
     }
 

@@ -23,6 +23,7 @@ final class Stages {
     private final Int2ObjectMap<EventDigest> digestsByDivision = new Int2ObjectOpenHashMap<>();
     private final CallLedger calls;
     private final CommandLedger commands;
+    private final CorrectionRules corrections;
     private final List<LegLedger> legPartitions;
     private final FilterIndex filters = new FilterIndex();
     private final List<PartitionOrder> partitionOrders = new ArrayList<>();
@@ -38,15 +39,20 @@ final class Stages {
         this.findings = findings;
         this.history = history;
         this.window = window;
-        calls = new CallLedger(findings, settings, window, new CallContentRules(findings, legUpdates));
+        corrections = new CorrectionRules(findings, settings, window);
+        calls = new CallLedger(findings, settings, window, new CallContentRules(findings, legUpdates), corrections);
         commands = new CommandLedger(findings, settings);
-        legPartitions = Stream.generate(() -> new LegLedger(findings, settings, window))
+        legPartitions = Stream.generate(() -> new LegLedger(findings, settings, window, corrections))
                 .limit(LegUpdate.PARTITION_COUNT)
                 .toList();
     }
 
     CommandLedger getCommands() {
         return commands;
+    }
+
+    CorrectionRules getCorrections() {
+        return corrections;
     }
 
     List<LegLedger> getLegPartitions() {

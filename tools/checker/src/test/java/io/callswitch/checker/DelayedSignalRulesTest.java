@@ -1,18 +1,11 @@
 package io.callswitch.checker;
 
-import java.time.Instant;
 import java.util.List;
-import java.util.regex.Pattern;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** Each rule that a delayed signal relaxes accepts that case, and rejects the same figures without the delay. */
-class DelayedSignalRulesTest extends CheckerFixture {
-    private static final Pattern SECOND = Pattern.compile("@([\\d.]+)");
-
-    private String callId = "F";
-    private int sequence = 1;
-
+class DelayedSignalRulesTest extends TimelineFixture {
     /** Leg g on trunk a hangs up at second 5 with an estimate, and its peer ends at second 20. */
     @ParameterizedTest
     @CsvSource({
@@ -88,13 +81,31 @@ class DelayedSignalRulesTest extends CheckerFixture {
         assertVerdict(valid, Rule.BILL_MISMATCH);
     }
 
+    /** Commands hold and resume f as versions 3 and 4. The phone then holds at second 8. */
     @ParameterizedTest
-    @CsvSource({"9,true", "6.5,false"})
-    void requiresEventForPromptHoldBeforeCommand(double receiptSecond, boolean valid) {
-        addEvent("leg.answered {'leg_id':'f','time':@6,'data':{}}");
+    @CsvSource({"3,false,", "4,true,", "4,false,SIGNAL_LOST", "3,true,SIGNAL_MISMATCH"})
+    void ordersHoldAgainstCommandByVersion(long appliedVersion, boolean hasEvent, Rule expectedRule) {
+        addEvent("leg.answered {'leg_id':'f','data':{}}");
+        addEvent("leg.held {'leg_id':'f','time':@5,'data':{}}");
+        addEvent("leg.unheld {'leg_id':'f','time':@6,'data':{}}");
         addEvent("speech.transcribed {'leg_id':'f','signal_sequence':1,'time':@6,'data':{}}");
-        confirmSignal(2, "hold", 5.75, "");
-        addEvent("speech.transcribed {'leg_id':'f','signal_sequence':3,'time':@" + receiptSecond + ",'data':{}}");
+        confirmSignal(2, "hold", 8, "", appliedVersion);
+        if (hasEvent) {
+            addEvent("leg.held {'leg_id':'f','signal_sequence':2,'time':@9,'data':{'occurred_at':@8}}");
+        }
+        addEvent("speech.transcribed {'leg_id':'f','signal_sequence':3,'time':@9,'data':{}}");
+        assertVerdict(expectedRule == null, expectedRule);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"carrier,true", "manual,false"})
+    void requiresEventForPostedHoldWithoutSequence(String trunk, boolean valid) {
+        history.getObject(18, "/data").put("trunk", trunk);
+        addEvent("leg.answered {'leg_id':'f','data':{}}");
+        addEvent("leg.held {'leg_id':'f','time':@5,'data':{}}");
+        addEvent("leg.unheld {'leg_id':'f','time':@6,'data':{}}");
+        addEvent("speech.transcribed {'leg_id':'f','signal_sequence':1,'time':@6,'data':{}}");
+        confirmSignal(2, "hold", 2, "");
         assertVerdict(valid, Rule.SIGNAL_LOST);
     }
 
@@ -142,62 +153,9 @@ class DelayedSignalRulesTest extends CheckerFixture {
         assertVerdict(valid, Rule.LEG_NOT_RELEASED);
     }
 
-    /** A gather of 4 digits starts at second 5. The phone types 1 at {@code firstKeySecond}, and then 2 and #. */
-    @ParameterizedTest
-    @CsvSource({
-        "false,6,12#,12,true",
-        "false,2,12#,2,true",
-        "true,6,XX#,XX,true",
-        "false,6,13#,13,false",
-        "false,6,1X#,1X,false",
-        "false,6,12#,2,false",
-        "false,2,12#,1,false",
-        "false,6,12#,21,false",
-        "false,6,12#,112,false",
-        "true,6,XX#,X,false",
-        "true,6,XX#,12,false"
-    })
-    void comparesDigitsWithKeys(boolean sensitive, int firstKeySecond, String savedKeys, String digits, boolean valid) {
-        addEvent("gather.started {'leg_id':'f','time':@5,"
-                + "'data':{'gather_id':'g','max_digits':4,'terminator':'#','sensitive':" + sensitive + "}}");
-        for (int index = 0; index < savedKeys.length(); index++) {
-            int second = index == 0 ? firstKeySecond : 7;
-            confirmSignal(index + 1, "dtmf", second, "12#".substring(index, index + 1));
-            addEvent(
-                    "dtmf.received {'leg_id':'f','signal_sequence':%d,'time':@7,'data':{'occurred_at':@%d,'digit':'%c'}}"
-                            .formatted(index + 1, second, savedKeys.charAt(index)));
-        }
-        addEvent("gather.finished {'leg_id':'f','data':{'gather_id':'g','reason':'terminator','digits':'" + digits
-                + "'}}");
-        addEvent("leg.hangup {'leg_id':'f','time':@20,'data':{'ended_at':@20}}");
-        checker.recordPhone(new PhoneRecord("f", 0, 0, toMicros(20), List.of()));
-        assertVerdict(valid, Rule.DIGIT_MISMATCH);
-    }
-
-    /** Adds the next event of the call, in which {@code @N} stands for second N of the history. */
-    private void addEvent(String typeAndFields) {
-        String row = SECOND.matcher(typeAndFields)
-                .replaceAll(match ->
-                        "'" + Instant.ofEpochMilli(toMicros(Double.parseDouble(match.group(1))) / 1_000) + "'");
-        history.addEvent(callId + " " + ++sequence + " " + row);
-    }
-
     private void addRelease(int answerSecond, long holdMillis) {
         addEvent("leg.hangup {'leg_id':'f','time':@20,'data':{'reason':'hangup','ended_at':@20,"
                 + "'answered_at':@%d,'talk_ms':%d,'hold_ms':%d}}"
                         .formatted(answerSecond, (20 - answerSecond) * 1_000, holdMillis));
-    }
-
-    private void confirmSignal(long signalSequence, String type, double second, String digit) {
-        checker.recordSignal("f", signalSequence, type, toMicros(second), digit);
-        checker.recordSignalConfirmation("f", signalSequence);
-    }
-
-    private void assertVerdict(boolean valid, Rule rule) {
-        assertViolatedRules(valid ? new Rule[0] : new Rule[] {rule});
-    }
-
-    private static long toMicros(double second) {
-        return ValidHistory.START_MICROS + Math.round(second * 1e6);
     }
 }

@@ -38,7 +38,7 @@ class HistoryFileTest extends CheckerFixture {
     void mutatedFileYieldsVerdictOrLineError() {
         checker.recordCommand("r1", "originate");
         checker.recordResponse("r1", 200, ValidHistory.encodeJson("{'call_id':'A','sequence':1}"));
-        checker.recordSignal("a", 1, "ringing", 0, "");
+        checker.recordSignal("a", 1, "ringing", 0, "", 1);
         checker.recordPhone(new PhoneRecord("b", 0, 0, ValidHistory.START_MICROS, List.of("p")));
         reference.recordConnection(1, 0);
         assertViolatedRules();

@@ -124,6 +124,7 @@ class PhoneRulesTest extends CheckerFixture {
                 .put("ended_at", formatSecond(endSecond))
                 .put("talk_ms", (endSecond - 1) * 1_000)
                 .put("estimated", estimated);
+        checker.recordTrunkRestart();
         checker.recordPhone(new PhoneRecord(
                 "g", ANSWER_MICROS, phoneHangupSecond == 0 ? 0 : toMicros(phoneHangupSecond), toMicros(40), List.of()));
 
@@ -176,7 +177,7 @@ class PhoneRulesTest extends CheckerFixture {
     }
 
     private void confirmSignal(String legId, long signalSequence, String type, long occurredAtMicros) {
-        checker.recordSignal(legId, signalSequence, type, occurredAtMicros, "");
+        checker.recordSignal(legId, signalSequence, type, occurredAtMicros, "", Checker.NO_VERSION);
         checker.recordSignalConfirmation(legId, signalSequence);
     }
 }

@@ -9,10 +9,12 @@ import io.callswitch.phones.TrunkSettings;
 import io.callswitch.protocol.proto.Directive;
 import io.callswitch.protocol.proto.Signal;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +28,7 @@ final class CheckedPhones implements TrunkClient.Listener {
     /** The gathers that have started, but have not reached their phones. A key before that would not count. */
     private final Map<String, String> pendingGatherIdsByLegId = new HashMap<>();
 
+    private final Set<String> unusedLegIds = new HashSet<>();
     private final Map<String, Runnable> confirmationCallbacks = new HashMap<>();
 
     CheckedPhones(TrunkRuntime runtime, String trunkName, Checker checker) {
@@ -76,7 +79,8 @@ final class CheckedPhones implements TrunkClient.Listener {
                 signal.getSignalSequence(),
                 signal.getType().name().toLowerCase(Locale.ROOT),
                 signal.getOccurredAtMicros(),
-                signal.getDigit());
+                signal.getDigit(),
+                signal.getAppliedVersion());
         confirmationCallbacks.put(signal.getLegId(), onConfirmed);
     }
 
@@ -102,6 +106,9 @@ final class CheckedPhones implements TrunkClient.Listener {
 
     @Override
     public void onDirective(TrunkLeg leg, @Nullable Directive previous) {
+        if (previous == null && leg.isReleased()) {
+            unusedLegIds.add(leg.getLegId());
+        }
         pendingGatherIdsByLegId.remove(
                 leg.getLegId(), Objects.requireNonNull(leg.getDirective()).getGatherId());
         Runnable callback = directiveCallbacks.remove(leg.getLegId());
@@ -124,6 +131,7 @@ final class CheckedPhones implements TrunkClient.Listener {
                 phone.answeredAtMicros(),
                 phone.hungUpAtMicros(),
                 phone.releasedAtMicros(),
-                phone.playbackIds()));
+                phone.playbackIds(),
+                unusedLegIds.remove(phone.legId())));
     }
 }

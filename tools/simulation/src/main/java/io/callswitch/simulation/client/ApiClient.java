@@ -111,9 +111,17 @@ public final class ApiClient {
         });
     }
 
-    /** Posts a signal until its result is final. */
+    /** Posts a signal until its result is final. If it has a {@code sequence}, its call must have no ancestor. */
     public void submitSignal(Signal signal) {
-        SimulatedPhones.recordSignal(checker, signal);
+        submitSignal(signal, 0);
+    }
+
+    /** {@code baseVersion} is the {@code directive_version_base} of the addressed call. */
+    public void submitSignal(Signal signal, long baseVersion) {
+        SimulatedPhones.recordSignal(
+                checker,
+                signal,
+                signal.getCallSequence() == 0 ? Checker.NO_VERSION : baseVersion + signal.getCallSequence());
         String description = "signal " + signal.getSignalSequence() + " of " + signal.getLegId();
         this.<SignalAck>submitOperation(
                 description,

@@ -15,6 +15,7 @@ import io.callswitch.protocol.proto.TrunkMessage;
 import io.callswitch.simulation.cluster.SimulatedCluster;
 import io.callswitch.simulation.cluster.SimulatedNode;
 import io.callswitch.testkit.SimulatedMachine;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -37,6 +38,11 @@ public final class SimulatedPhones {
     private final Set<String> interruptedLegIds = new HashSet<>();
 
     private final Set<String> directedLegIds = new HashSet<>();
+    private final Set<String> unusedLegIds = new HashSet<>();
+
+    /** A cut can keep these from ever being sent, but a corrected bill counts them. */
+    private final Map<String, List<Signal>> scriptedSignalsByLegId = new HashMap<>();
+
     private TrunkClient trunk;
 
     /** Set once so many clocks were wrong that their median was, after which no bill's time is compared with a phone's clock. */
@@ -73,6 +79,12 @@ public final class SimulatedPhones {
         return trunk;
     }
 
+    public void sendSignal(TrunkLeg phone, Signal.Builder signal) {
+        scriptedSignalsByLegId
+                .computeIfAbsent(phone.getLegId(), _ -> new ArrayList<>())
+                .add(trunk.sendSignal(phone, signal));
+    }
+
     public String getSite() {
         return cluster.getSites().getSite(machine.getId());
     }
@@ -90,17 +102,19 @@ public final class SimulatedPhones {
     /** Replaces the process, which loses every phone. */
     public void restartProcess() {
         interruptedLegIds.addAll(directedLegIds);
+        checker.recordTrunkRestart();
         machine.crash();
         trunk = startProcess();
     }
 
-    static void recordSignal(Checker checker, Signal signal) {
+    static void recordSignal(Checker checker, Signal signal, long appliedVersion) {
         checker.recordSignal(
                 signal.getLegId(),
                 signal.getSignalSequence(),
                 EnumNames.SIGNAL_TYPES.getName(signal.getType()),
                 signal.getOccurredAtMicros(),
-                signal.getDigit());
+                signal.getDigit(),
+                appliedVersion);
     }
 
     private TrunkClient startProcess() {
@@ -114,7 +128,7 @@ public final class SimulatedPhones {
     private void recordNewSignal(Signal signal) {
         if (signal.getSignalSequence() > recordedSequencesByLegId.getOrDefault(signal.getLegId(), 0L)) {
             recordedSequencesByLegId.put(signal.getLegId(), signal.getSignalSequence());
-            recordSignal(checker, signal);
+            recordSignal(checker, signal, signal.getAppliedVersion());
         }
     }
 
@@ -122,6 +136,9 @@ public final class SimulatedPhones {
         @Override
         public void onDirective(TrunkLeg leg, @Nullable Directive previous) {
             directedLegIds.add(leg.getLegId());
+            if (previous == null && leg.isReleased()) {
+                unusedLegIds.add(leg.getLegId());
+            }
         }
 
         @Override
@@ -135,12 +152,16 @@ public final class SimulatedPhones {
         @Override
         public void onLegFinished(PhoneRecord phone) {
             if (!interruptedLegIds.contains(phone.legId())) {
+                scriptedSignalsByLegId
+                        .getOrDefault(phone.legId(), List.of())
+                        .forEach(SimulatedPhones.this::recordNewSignal);
                 checker.recordPhone(new io.callswitch.checker.PhoneRecord(
                         phone.legId(),
                         phone.answeredAtMicros(),
                         phone.hungUpAtMicros(),
                         clusterTimeWrong ? 0 : phone.releasedAtMicros(),
-                        phone.playbackIds()));
+                        phone.playbackIds(),
+                        unusedLegIds.remove(phone.legId())));
             }
         }
     }

@@ -173,7 +173,9 @@ public final class SimulatedCluster {
 
     /** Runs until every confirmed action has its events, and every consumer has received them. */
     public void runUntilDelivered() {
-        runUntil(checker::hasAllConfirmedEvents, () -> "the feed has every confirmed event");
+        runUntil(
+                checker::hasAllConfirmedEvents,
+                () -> "the feed has every confirmed event, and corrections for " + checker.listUncorrectedLegIds());
         long endOffset = history.getEndOffset();
         runUntil(() -> checker.hasDeliveredThrough(endOffset), () -> "every consumer has reached offset " + endOffset);
     }

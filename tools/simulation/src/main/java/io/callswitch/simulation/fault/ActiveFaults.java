@@ -24,8 +24,12 @@ final class ActiveFaults {
 
     /** Registers a fault that has begun, and runs {@code repair} after a random time. */
     void addFault(String description, Runnable repair) {
+        addFault(description, repair, drawDurationMicros());
+    }
+
+    void addFault(String description, Runnable repair, long durationMicros) {
         Runnable tracedRepair = addLastingFault(description, repair);
-        cluster.getSimulation().schedule(drawDurationMicros(), () -> {
+        cluster.getSimulation().schedule(durationMicros, () -> {
             if (repairs.remove(tracedRepair)) {
                 tracedRepair.run();
             }

@@ -160,6 +160,7 @@ public final class FaultInjector {
             case PAUSE -> processes.pauseNode(node);
             case CLOCK_JUMP -> processes.jumpClock(node);
             case TRUNK_RESTART -> restartTrunk();
+            case TRUNK_CUT -> network.cutTrunk();
             case SLOW_DISK -> disks.slowDisk(node);
             case STALLED_DISK -> disks.stallDisk(node);
             case FULL_DISK -> disks.fillDisk(node);

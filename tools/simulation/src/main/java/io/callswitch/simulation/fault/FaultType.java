@@ -22,6 +22,7 @@ public enum FaultType {
     PAUSE,
     CLOCK_JUMP,
     TRUNK_RESTART,
+    TRUNK_CUT,
     SLOW_DISK,
     STALLED_DISK,
     FULL_DISK,

@@ -32,6 +32,8 @@ import java.util.random.RandomGenerator;
  * stale, and its actions race each other.
  */
 public final class RandomTraffic {
+    private static final List<Signal.Type> ORDERED_SIGNAL_TYPES =
+            List.of(Signal.Type.DTMF, Signal.Type.SPEECH, Signal.Type.HOLD, Signal.Type.UNHOLD);
     private static final int MAX_PENDING_REQUEST_COUNT = 48;
 
     private final SimulatedCluster cluster;
@@ -141,16 +143,20 @@ public final class RandomTraffic {
         Signal.Builder signal = commands.drawSignal(call);
         if (leg.getTrunk().equals(Trunks.MANUAL)) {
             String firstCallId = legId.substring(0, legId.lastIndexOf('-'));
-            client.submitSignal(signal.setCallId(random.nextBoolean() ? firstCallId : call.getCallId())
-                    .setLegId(legId)
-                    .setSignalSequence(signalCountsByManualLegId.merge(legId, 1L, Long::sum))
-                    .build());
+            signal.setCallId(random.nextInt(3) == 0 ? firstCallId : call.getCallId());
+            if (signal.getCallId().equals(call.getCallId())
+                    && ORDERED_SIGNAL_TYPES.contains(signal.getType())
+                    && random.nextBoolean()) {
+                signal.setCallSequence(call.getSequence());
+            }
+            signal.setLegId(legId).setSignalSequence(signalCountsByManualLegId.merge(legId, 1L, Long::sum));
+            client.submitSignal(signal.build(), call.getDirectiveVersionBase());
             return;
         }
         TrunkLeg phone = phones.getTrunk().getLeg(legId);
         // A simulated phone finishes the playbacks that it has heard by itself.
         if (phone != null && !phone.isReleased() && signal.getType() != Signal.Type.PLAYBACK_FINISHED) {
-            phones.getTrunk().sendSignal(phone, signal);
+            phones.sendSignal(phone, signal);
         }
     }
 
