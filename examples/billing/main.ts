@@ -3,6 +3,13 @@ import { type CallEvent, CallswitchError, type PartitionContext } from "@callswi
 import pg from "pg";
 import { createClient, getPartitionCount, readEnvironmentVariable } from "../support/client.js";
 
+interface SavedBill {
+  is_stale: boolean;
+  leg_id: string | null;
+  talk_ms: string;
+  is_correction: boolean;
+}
+
 const SUBSCRIPTION = "billing";
 const IDLE_SAVE_INTERVAL_MS = 10_000;
 const DATABASE_TIMEOUT_MS = 20_000;
@@ -17,10 +24,12 @@ const database = new pg.Pool({
   connectionTimeoutMillis: DATABASE_TIMEOUT_MS,
   query_timeout: DATABASE_TIMEOUT_MS,
 });
-await database.query(readFileSync(new URL("schema.sql", import.meta.url), "utf8"));
+// At a stricter level, partitions that add to one total would abort each other. The statements lock what they depend on.
+database.on("connect", (connection) => void connection.query("SET default_transaction_isolation = 'read committed'"));
+await createMissingTables();
 
 const subscription = await client.createSubscription(SUBSCRIPTION, {
-  filter: { types: ["leg.hangup"] },
+  filter: { types: ["leg.hangup", "bill.corrected"] },
   start: "earliest",
   partitions: getPartitionCount(),
   order: "call",
@@ -48,6 +57,14 @@ setInterval(() => {
 }, IDLE_SAVE_INTERVAL_MS);
 // Any failure ends the process. The other instances take its partitions, and a supervisor restarts it.
 await consumer.done;
+
+/** Even CREATE TABLE IF NOT EXISTS needs the privilege CREATE, which a role that only bills may lack. */
+async function createMissingTables(): Promise<void> {
+  const missing = await database.query("SELECT FROM unnest($1::text[]) AS name WHERE to_regclass(name) IS NULL", [
+    ["progress", "bills", "totals"],
+  ]);
+  if (missing.rows.length > 0) await database.query(readFileSync(new URL("schema.sql", import.meta.url), "utf8"));
+}
 
 function formatProgressKey(partition: number): string {
   return partition === 0 ? SUBSCRIPTION : `${SUBSCRIPTION}/${partition}`;
@@ -97,11 +114,12 @@ async function loadOffset(partition: number, cursor: number): Promise<number> {
 
 async function saveBills(partition: number, throughOffset: number, events: CallEvent[]): Promise<void> {
   const bills = events
-    .filter((event) => event.type === "leg.hangup")
-    .map(({ offset, leg_id, data: { to, ended_at, cause, talk_ms, estimated } }) => {
+    .filter((event) => event.type === "leg.hangup" || event.type === "bill.corrected")
+    .map(({ offset, type, leg_id, data: { to, ended_at, cause, talk_ms, estimated } }) => {
       // PostgreSQL text cannot contain U+0000.
       return {
         event_offset: offset,
+        is_correction: type === "bill.corrected",
         leg_id,
         number: to.replaceAll("\0", "\uFFFD"),
         ended_at,
@@ -112,9 +130,11 @@ async function saveBills(partition: number, throughOffset: number, events: CallE
     });
   const minOffset = confirmedOffsets.get(partition)!;
   const parameters = [formatProgressKey(partition), throughOffset, JSON.stringify(bills), isAfterRestore, minOffset];
-  const { rows } = await database.query<{ leg_id: string | null; talk_ms: string }>(SAVE_BILLS, parameters);
+  const { rows } = await database.query<SavedBill>(SAVE_BILLS, parameters);
+  if (rows[0]?.is_stale) return saveBills(partition, throughOffset, events);
   if (rows.length === 0)
     throw new Error(`The database has lost bills: the offset of partition ${partition} is now below ${minOffset}.`);
   confirmedOffsets.set(partition, Math.max(confirmedOffsets.get(partition)!, throughOffset));
-  for (const { leg_id, talk_ms } of rows) if (leg_id) console.log(`Billed ${leg_id}: ${talk_ms} ms`);
+  for (const { leg_id, talk_ms, is_correction } of rows)
+    if (leg_id) console.log(`${is_correction ? "Corrected" : "Billed"} ${leg_id}: ${talk_ms} ms`);
 }

@@ -1,4 +1,6 @@
 import { BillRules } from "./bill-rules.js";
+import { CorrectionRules } from "./correction-rules.js";
+import { MaskingRules } from "./masking-rules.js";
 import type { CallEvent } from "../client/model.js";
 import type { Rule, Violations } from "./violations.js";
 
@@ -27,6 +29,8 @@ const CLOSING_TYPES: Record<string, string> = {
 /** The rules that the unfiltered feed must satisfy by itself, for the calls of every application. */
 export class FeedRules {
   private readonly bills = new BillRules();
+  private readonly corrections = new CorrectionRules();
+  private readonly maskings = new MaskingRules();
   private readonly calls = new Map<string, Call>();
   private readonly splitTargetLegIds = new Map<string, string[]>();
   private readonly lastSignalSequences = new Map<string, number>();
@@ -67,12 +71,15 @@ export class FeedRules {
     call.epoch = event.epoch;
     call.owner = event.owner;
     this.sequenceSum++;
-    this.checkLegs(event, call);
+    if (event.type !== "bill.corrected") this.checkLegs(event, call);
     this.checkActivity(event);
     const billError = this.bills.findBillError(event);
     if (billError !== undefined) this.addViolation("bill_time", event, billError);
+    const correctionError = this.corrections.findCorrectionError(event);
+    if (correctionError !== undefined) this.addViolation("bill_correction", event, correctionError);
+    if (this.maskings.checkIsUnmasked(event)) this.addViolation("masking", event, "is not masked");
     if (event.type === "call.joined" || event.type === "call.split") this.checkSuccession(event, call);
-    if (event.type === "call.ended") this.closeCall(call);
+    if (event.type === "call.ended" || event.type === "bill.corrected") this.closeCall(call);
     this.sequenceSums[event.offset - this.startOffset] = this.sequenceSum;
   }
 
@@ -89,9 +96,9 @@ export class FeedRules {
   private openCall(event: CallEvent): Call {
     const movedLegIds = this.splitTargetLegIds.get(event.call_id);
     this.splitTargetLegIds.delete(event.call_id);
-    if (event.type !== "call.created" && event.type !== "call.joined") {
+    if (event.type !== "call.created" && event.type !== "call.joined" && event.type !== "bill.corrected") {
       this.addViolation("causal_order", event, "is the first event of its call");
-    } else if (event.data.source_call_id !== undefined && movedLegIds === undefined) {
+    } else if (event.type === "call.created" && event.data.source_call_id !== undefined && movedLegIds === undefined) {
       this.addViolation("causal_order", event, "precedes the split of its source");
     }
     const legIds = movedLegIds ?? (event.leg_id === undefined ? [] : [event.leg_id]);

@@ -20,6 +20,8 @@ export function createMatcher(filter: Filter): (event: CallEvent) => boolean {
       if (sources.some(matchesInteraction)) followedByInteraction.add(target.call_id);
     }
     if (filter.types && !filter.types.includes(event.type)) return false;
+    if (event.type === "bill.corrected" && matchesLabels({ ...event, call_id: String(event.data.source_call_id) }))
+      return true;
     if (event.other_queue && matchesLabels({ ...event, queue: event.other_queue })) return true;
     return sources.length === 0 ? matchesLabels(event) : [...sources, ...targets].some(matchesLabels);
   };

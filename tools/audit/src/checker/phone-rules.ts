@@ -7,6 +7,7 @@ interface Leg {
   holds: { startMs: number; endMs: number }[];
   /** The keys since the start of the running gather. */
   keys?: string;
+  gatherId?: unknown;
 }
 
 /** Each time and duration is truncated to milliseconds. */
@@ -14,7 +15,7 @@ const ROUNDING_MS = 1;
 
 /**
  * Compares the bills and digits of the client's own legs with their signals. These legs are on the manual trunk, run no
- * sensitive gather and send no `occurred_at`, so no signal of theirs counts as delayed.
+ * sensitive gather and send no `occurred_at` or `sequence`, so each signal applies when it arrives.
  */
 export class PhoneRules {
   private readonly legs = new Map<string, Leg>();
@@ -35,12 +36,16 @@ export class PhoneRules {
     if (type === "leg.answered") leg.answeredMs = resolveBilledMs(leg, event);
     else if (type === "leg.held") leg.holds.push({ startMs: resolveBilledMs(leg, event), endMs: Infinity });
     else if (type === "leg.unheld" && leg.holds.length > 0) leg.holds.at(-1)!.endMs = resolveBilledMs(leg, event);
-    else if (type === "gather.started") leg.keys = "";
-    else if (type === "gather.finished") {
+    else if (type === "gather.started") {
+      leg.keys = "";
+      leg.gatherId = data.gather_id;
+    } else if (type === "gather.finished") {
       this.checkField(event, "digits", data.digits ?? "", leg.keys);
-      leg.keys = undefined;
+      leg.keys = leg.gatherId = undefined;
     } else if (type === "dtmf.received") {
       this.keyEvents.push(event);
+      // A gather that started in format 3 names no gather in its keys.
+      if (data.gather_id !== undefined) this.checkField(event, "gather_id", data.gather_id, leg.gatherId);
       if (leg.keys !== undefined) leg.keys += String(data.digit);
     } else if (type === "leg.hangup") {
       this.legs.delete(legId);

@@ -5,6 +5,8 @@ export type Rule =
   | "single_owner"
   | "one_hangup"
   | "bill_time"
+  | "bill_correction"
+  | "masking"
   | "phone_record"
   | "one_closing_event"
   | "signal_once"
