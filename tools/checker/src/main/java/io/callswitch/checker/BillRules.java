@@ -93,6 +93,8 @@ final class BillRules {
             overtakenAnswerConfirmed = confirmed;
         } else if (signal.type().endsWith("hold")) {
             holds.addSkippedSignal(overtakenHolds, signal, billedMicros, confirmed);
+            hasUnorderedHold |= !holds.isOverruled(signal)
+                    && signal.occurredAtMicros() < clock.getLastCommandMicros() - TOLERANCE_MICROS;
         }
     }
 
@@ -173,7 +175,13 @@ final class BillRules {
         boolean mustBeBackdated =
                 overtakenAnswerConfirmed && overtakenAnswerMicros < answerCommandMicros - TOLERANCE_MICROS;
         if (answerSignaled && (backdated || mustBeBackdated)) {
-            checkValue(legId, "answered_at", answeredAtMicros, overtakenAnswerMicros);
+            // An unrecorded signal may be an earlier answer.
+            checkRange(
+                    legId,
+                    "answered_at",
+                    answeredAtMicros,
+                    hasUnknownSignals ? 1 : overtakenAnswerMicros,
+                    overtakenAnswerMicros);
         } else if (backdated && (allRecorded || (phone != null && phone.answeredAtMicros() == 0))) {
             checkValue(legId, "answered_at", answeredAtMicros, answerCommandMicros);
         }
