@@ -29,8 +29,9 @@ state keeps three versions: the start of the gather, the end of the latest maski
 
 The first plan was to send a signal's age, and let the owner subtract it from the receipt. That is wrong for a message that waits in a socket: a hangup that is sent
 with age 0 to a paused node, and read 40 s later, would be billed 40 s late. Someone must map the trunk's monotonic clock to the cluster's from many samples. The trunk
-already did, for masking, so that result is now the only time, and it goes into `occurred_at`. A node of 0.3.0 needs nothing else. The per-leg clock, the detection of
-a fast wall clock and the bounds in the progress request are gone.
+already did, for masking, so that result is now the only time, and it goes into `occurred_at`. A node of 0.3.0 needs nothing else. The detection of
+a fast wall clock and the bounds in the progress request are gone. One bound had to return: the estimate is early by the least delay, so an instant answer could precede its leg's
+creation, and 8 of 2,970 bills of the billing example's test were 1-10 ms shorter than the phone's record. A leg's time is now at least that of its first directive.
 
 `SignalTime` was to be deleted, and stays (32 lines). Bills of posted signals use `occurred_at`, and without its shift a sender whose clock is 10 s slow would lose 10 s of
 every bill, where it now loses none. Gateways also need it to replay stored events.
@@ -69,6 +70,18 @@ releases gave the same state bytes and the same JSON after every event of both s
 
 The first two rows now give 16 X and `1234`. The script of the third was adapted to read `bill.corrected`, and gives 52,287 ms and 1,998 ms. It also expected a key from within the cut, which
 has no event, because its call had ended before the trunk returned.
+Two older scripts still fail by design: that of signals-4 expects keys in clear that the phone sent while it was masking, and that of J8 reads only `leg.hangup`.
+
+## Cost
+
+`./callswitch bench --workload shift-change --duration 15 --seed 21` on 32 cores, alternately before and after. The workload has no gathers and no estimates, so this measures the unused features.
+
+| | p99, ms | Server cores | Generator cores |
+| --- | --- | --- | --- |
+| Before | 11.1, 11.7, 11.5 | 3.39, 3.43, 3.40 | 2.22, 2.26, 2.17 |
+| After | 11.6, 11.1, 11.2 | 3.28, 3.29, 3.30 | 2.19, 2.19, 2.18 |
+
+The code did not shrink as planned: the call engine, the shard and the trunk client have about 600 more lines. Corrections added about 650, and `TimedInput` keeps 150.
 
 ## Other causes
 

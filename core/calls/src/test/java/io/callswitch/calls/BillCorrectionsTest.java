@@ -12,6 +12,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
 /** Every call starts at second 0, and a trunk is cut off at second 2. */
@@ -72,11 +73,17 @@ class BillCorrectionsTest extends CallFixture {
         assertThat(node.findValues("bill.corrected", "/data/hold_ms")).containsExactly("5000");
     }
 
-    @Test
-    void endsLostLegAtDeadlineThatWaitedForItsTrunk() {
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void endsLegAtDeadlineThatWaitedForItsTrunk(boolean lost) {
         String caller = answerLeg(createLeg("'incoming','to':'800','max_duration_ms':30000"));
         cutOff(caller);
-        endLostLegs(caller);
+        if (lost) {
+            endLostLegs(caller);
+        } else {
+            advanceTo(40);
+            sendCommand(caller, "'hangup'");
+        }
 
         assertThat(correctBills()).containsExactly(Map.entry(caller, "max_duration switch 30000"));
     }

@@ -123,7 +123,7 @@ public final class TrunkClient {
         long ageMicros = builder.getOccurredAtMicros() == 0
                 ? 0
                 : Math.max(0, scheduler.getWallMicros() - builder.getOccurredAtMicros());
-        Signal signal = leg.addSignal(builder, ageMicros, toClusterMicros(nowMicros), nowMicros);
+        Signal signal = leg.addSignal(builder, ageMicros, toClusterMicros(leg, nowMicros), nowMicros);
         if (unconfirmedLegs.add(leg)) {
             leg.lastSendMicros = nowMicros;
             leg.resendCount = 0;
@@ -169,7 +169,7 @@ public final class TrunkClient {
             if (legUnknown) {
                 allLegsKnown = false;
             } else {
-                handleDirective(directive);
+                handleDirective(directive, message.getDirectiveContext());
             }
         }
         if (allLegsKnown && message.getDirectiveBatch() != 0) {
@@ -238,9 +238,15 @@ public final class TrunkClient {
                 : instance.isLegOfEarlierInstance(directive, context);
     }
 
-    private void handleDirective(Directive directive) {
+    private void handleDirective(Directive directive, DirectiveContext context) {
         TrunkLeg leg = registerLeg(directive.getCallId(), directive.getLegId());
-        if (leg != null && applyDirective(leg, directive)) {
+        if (leg == null) {
+            return;
+        }
+        if (leg.getDirective() == null) {
+            leg.setFirstDirectiveTime(context.getTimeMicros(), scheduler.getMonotonicMicros());
+        }
+        if (applyDirective(leg, directive)) {
             finishLegIfDone(leg);
         }
     }
@@ -249,7 +255,7 @@ public final class TrunkClient {
     private boolean applyDirective(TrunkLeg leg, Directive directive) {
         Directive previous = leg.getDirective();
         long nowMicros = scheduler.getMonotonicMicros();
-        boolean applied = leg.applyDirective(directive, toClusterMicros(nowMicros), nowMicros);
+        boolean applied = leg.applyDirective(directive, toClusterMicros(leg, nowMicros), nowMicros);
         if (applied) {
             listener.onDirective(leg, previous);
         }
@@ -298,8 +304,10 @@ public final class TrunkClient {
     }
 
     /** Only a leg that was registered before any contact with the cluster depends on the wall clock. */
-    private long toClusterMicros(long monotonicMicros) {
-        return clusterTime.hasSamples() ? clusterTime.toClusterMicros(monotonicMicros) : scheduler.getWallMicros();
+    private long toClusterMicros(TrunkLeg leg, long monotonicMicros) {
+        return leg.toClusterMicros(
+                clusterTime.hasSamples() ? clusterTime.toClusterMicros(monotonicMicros) : scheduler.getWallMicros(),
+                monotonicMicros);
     }
 
     private void scheduleProbe(TrunkLeg leg) {

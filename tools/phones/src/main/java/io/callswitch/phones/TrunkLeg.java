@@ -36,6 +36,10 @@ public final class TrunkLeg {
     private final DirectiveHistory directiveHistory = new DirectiveHistory();
     private long omittedSignalSequence;
     private boolean hadPhone;
+
+    /** A lower bound of the cluster's time minus the monotonic time, with which no signal precedes the leg's creation. */
+    private long minClusterOffsetMicros = Long.MIN_VALUE;
+
     private String callId;
     private @Nullable Directive directive;
     private boolean released;
@@ -81,6 +85,16 @@ public final class TrunkLeg {
         return current.getPlaybacksList().stream()
                 .filter(playback -> !previous.getPlaybacksList().contains(playback))
                 .toList();
+    }
+
+    /** Takes the time in the leg's first directive, which a delay only makes earlier. */
+    void setFirstDirectiveTime(long clusterMicros, long monotonicMicros) {
+        minClusterOffsetMicros = clusterMicros - monotonicMicros;
+    }
+
+    /** Returns {@code estimatedMicros}, or the time that has passed since the first directive if that is later. */
+    long toClusterMicros(long estimatedMicros, long monotonicMicros) {
+        return monotonicMicros + Math.max(estimatedMicros - monotonicMicros, minClusterOffsetMicros);
     }
 
     int getShard() {

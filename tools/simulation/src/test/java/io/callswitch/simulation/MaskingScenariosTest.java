@@ -110,6 +110,7 @@ class MaskingScenariosTest {
         });
         startGather(SENSITIVE_GATHER);
         typeKeys("41");
+        runMillis(100);
         scenario.simulation.getNetwork().isolate(TRUNK_ID);
         typeKeys("11223");
         runMillis(3000);

@@ -115,7 +115,7 @@ final class ActionReplay implements CallContext {
 
     /** The action's other hangups are steps of their own, so this one releases no peer. */
     private void endLeg(String legId, Estimate.Ending ending, long endMicros) {
-        editCall(editor -> CallEngine.expireReleases(editor, endMicros - 1, _ -> true, /* includesEnd= */ true));
+        editCall(editor -> CallEngine.expireReleases(editor, endMicros, _ -> true, /* includesEnd= */ true));
         WireLeg leg = call.findLeg(legId);
         if (leg != null) {
             EndTime end = new EndTime(endMicros, /* estimated= */ false).clampToSetUp(leg);
