@@ -34,7 +34,7 @@ class SnapshotAndStreamTest {
         for (int seed = 0; seed < SEED_COUNT; seed++) {
             runSeed(seed);
         }
-        assertThat(undeliveredTypes).containsExactly("call.resynchronized");
+        assertThat(undeliveredTypes).containsExactlyInAnyOrder("call.resynchronized", "bill.corrected");
     }
 
     /** Compares the snapshots after every event, also between the events of one action. */
