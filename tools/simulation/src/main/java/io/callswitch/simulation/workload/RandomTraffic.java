@@ -144,7 +144,9 @@ public final class RandomTraffic {
         if (leg.getTrunk().equals(Trunks.MANUAL)) {
             String firstCallId = legId.substring(0, legId.lastIndexOf('-'));
             signal.setCallId(random.nextInt(3) == 0 ? firstCallId : call.getCallId());
+            // The switch cannot order a sequence of a call that has expired.
             if (signal.getCallId().equals(call.getCallId())
+                    && !cluster.getSettings().hasShortOutcomeRetention()
                     && ORDERED_SIGNAL_TYPES.contains(signal.getType())
                     && random.nextBoolean()) {
                 signal.setCallSequence(call.getSequence());
