@@ -23,6 +23,7 @@ class PostedInputTest {
 
     PostedInputTest() {
         TestCluster.SWITCH_IDS.forEach(id -> cluster.getNode(id).formats.raiseActiveFormat(4));
+        cluster.runFor(SECOND);
         call = cluster.createCallIn(0);
     }
 
