@@ -138,7 +138,7 @@ class BillCorrectionsTest extends CallFixture {
         cutOff(caller);
         endLostLegs(caller);
 
-        assertThat(node.estimates.getFirst().toByteString().toStringUtf8()).doesNotContain("Ada", "8642");
+        assertThat(node.estimates.getFirst().toString()).doesNotContain("Ada", "8642");
     }
 
     @Test

@@ -38,7 +38,7 @@ final class GatherRules {
         /** Returns whether the phone had received the event of {@code version}, or null if that is unknown. */
         @Nullable
         Boolean hasReceived(long version) {
-            return getVersion() == NO_VERSION || version == NO_VERSION ? null : getVersion() >= version;
+            return (getVersion() == NO_VERSION || version == NO_VERSION) ? null : getVersion() >= version;
         }
     }
 
@@ -70,8 +70,8 @@ final class GatherRules {
         String digit = event.data().digit();
         boolean masked = MASK.equals(digit == null ? event.data().text() : digit);
         Gather counting = digit == null ? null : countKey(input, digit, masked);
-        boolean isTerminator = counting != null && counting.isTerminator(digit);
-        Boolean mustMask = isTerminator && counting.isSensitive() ? Boolean.FALSE : requiresMask(input);
+        boolean endsMasking = counting != null && counting.isTerminator(digit) && counting.isSensitive();
+        Boolean mustMask = endsMasking ? Boolean.FALSE : requiresMask(input);
         String sentDigit = input.signal() == null ? "" : input.signal().digit();
         if (!masked && (Boolean.TRUE.equals(mustMask) || sentDigit.equals(MASK))) {
             findings.report(Rule.SENSITIVE_INPUT_SAVED, event + " is not masked");
