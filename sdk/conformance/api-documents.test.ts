@@ -181,6 +181,11 @@ test("the call history and a replay from a time are as documented", async () => 
     body: { time: after_time },
   });
   assert.equal(moved.acked_offset, offset - 1);
+  const changed = await http.sendRequest<api.Subscription>("updateSubscription", {
+    parameters,
+    body: { partitions: 2 },
+  });
+  assert.deepEqual([changed.partitions, changed.pending_change?.partitions], [1, 2]);
   await http.sendRequest("deleteSubscription", { parameters });
 });
 

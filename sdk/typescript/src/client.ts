@@ -196,6 +196,15 @@ export class CallswitchClient {
     return this.sendRequest("PUT", path, definition, { ...options, idempotent: true });
   }
 
+  /** Changes the filter or the partitions for the events from now on. Running consumers continue, with no lost or repeated event. */
+  async updateSubscription(
+    name: string,
+    change: api.SubscriptionChange,
+    options?: RequestOptions,
+  ): Promise<api.Subscription> {
+    return this.sendRequest("PATCH", formatResourcePath("subscriptions", name), change, options);
+  }
+
   async getSubscription(name: string, options?: RequestOptions): Promise<api.Subscription> {
     return this.sendRequest("GET", formatResourcePath("subscriptions", name), undefined, options);
   }

@@ -304,6 +304,44 @@ test("instances divide partitions evenly as they come and go, and handle each ev
   );
 });
 
+test("running instances follow changes of the partitions and the filter, and handle each event once", async () => {
+  const { acked_offset } = await client.createSubscription("changing");
+  const offsets: number[] = [];
+  const handleEvent = ({ offset }: CallEvent) => offsets.push(offset);
+  const consumers = [
+    client.consumeSubscription("changing", handleEvent, { standby: true }),
+    client.consumeSubscription("changing", handleEvent, { standby: true, concurrency: 4 }),
+  ];
+  const stopTraffic = repeatUntilStopped(runTransfer);
+  for (const partitions of [4, 6, 2, 1, 3]) {
+    await client.updateSubscription("changing", { partitions });
+    const isConnected = async () => {
+      const subscription = await client.getSubscription("changing");
+      return subscription.partitions === partitions && subscription.connected && subscription.lag_seconds < 0.5;
+    };
+    await Promise.race([
+      ...consumers.map(({ done }) => done),
+      waitUntil(`${partitions} partitions are connected`, isConnected),
+    ]);
+  }
+  await stopTraffic();
+  const changeOffset = await createCalls(1);
+  await client.updateSubscription("changing", { filter: { types: ["call.ended"] } });
+  const lastOffset = await getOffset(
+    await client.sendCommand((await client.createCall(MANUAL_CALL)).call_id, { type: "hangup" }),
+  );
+  await waitUntil(
+    "the feed is acknowledged",
+    async () => (await client.getSubscription("changing")).acked_offset >= lastOffset,
+  );
+  await Promise.all(consumers.map((consumer) => consumer.stop()));
+
+  assert.deepEqual(
+    offsets.toSorted((left, right) => left - right),
+    [...listOffsets(acked_offset, changeOffset), lastOffset],
+  );
+});
+
 test("a barrier flushes a batch and requests its manual acknowledgment, and other events stay unacknowledged", async () => {
   const { acked_offset } = await client.createSubscription("manual", { partitions: 2 });
   const createCallIn = (partition: number) =>

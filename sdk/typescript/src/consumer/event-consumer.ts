@@ -59,8 +59,8 @@ export class EventConsumer {
   #isDoneObserved = false;
   /** The latest stream of each partition. */
   readonly #streams = new Map<number, StreamConsumer>();
-  /** The result of `#consumePartition` for each partition that `#sharePartitions` has found. */
-  readonly #partitionRuns: Promise<void>[] = [];
+  /** The result of `#consumePartition` for each partition that is shared. */
+  readonly #partitionRuns = new Map<number, Promise<void>>();
   #resolveReadiness!: (connected: boolean) => void;
   readonly #readiness = new Promise<boolean>((resolve) => (this.#resolveReadiness = resolve));
   readonly #readyPartitions = new Set<number>();
@@ -120,12 +120,25 @@ export class EventConsumer {
   }
 
   async #consumePartition(assignment: Assignment): Promise<void> {
+    const partition = assignment.partition ?? 0;
     while (!this.#isStopping) {
-      await this.#runStream(assignment).catch((error: unknown) => {
+      try {
+        await this.#runStream(assignment);
+      } catch (error) {
+        const isRemoved = this.#streams.get(partition)?.fatalErrorCode === "partition_not_found";
+        if (isRemoved && this.options.partition === undefined) return this.#removePartition(partition);
         this.#failure ??= { error };
         void this.stop();
-      });
+      }
     }
+  }
+
+  /** A change has removed the partition, after all its events were acknowledged. */
+  #removePartition(partition: number): void {
+    this.#partitionRuns.delete(partition);
+    this.#streams.delete(partition);
+    this.#readyPartitions.delete(partition);
+    if (this.#readyPartitions.size === this.#streams.size) this.#resolveReadiness(true);
   }
 
   async #runStream(assignment: Assignment): Promise<void> {
@@ -169,12 +182,13 @@ export class EventConsumer {
   }
 
   #startPartitions(partitionCount: number, instance: Assignment["instance"]): void {
-    for (let partition = this.#partitionRuns.length; partition < partitionCount; partition++) {
-      this.#partitionRuns.push(this.#consumePartition({ partition, isShared: true, instance }));
+    for (let partition = 0; partition < partitionCount; partition++) {
+      if (this.#partitionRuns.has(partition)) continue;
+      this.#partitionRuns.set(partition, this.#consumePartition({ partition, isShared: true, instance }));
     }
   }
 
-  /** A subscription that is deleted and created again can have more partitions than this consumer shares. */
+  /** A subscription that is changed, or deleted and created again, can have more partitions than this consumer shares. */
   #watchPartitionCount(instance: Assignment["instance"]): ConsumerSource {
     return {
       ...this.source,

@@ -2,7 +2,7 @@ import { Decompress } from "fzstd";
 import { convertResponse } from "../errors.js";
 import { parseJson } from "../json.js";
 
-export type HttpMethod = "GET" | "POST" | "PUT" | "DELETE";
+export type HttpMethod = "GET" | "POST" | "PUT" | "PATCH" | "DELETE";
 
 export const IS_NODE = typeof globalThis.process?.getBuiltinModule === "function";
 

@@ -245,6 +245,22 @@ paths:
       responses:
         '200': {$ref: '#/components/responses/Subscription'}
         default: {$ref: '#/components/responses/Problem'}
+    patch:
+      operationId: updateSubscription
+      summary: Change the filter or the partitions
+      description: >-
+        The change applies to the events after the feed's current end. It is the subscription's `pending_change` until every partition
+        has acknowledged that offset. The gateways then close its streams, which reconnect. No event is lost or repeated.
+      tags: [subscriptions]
+      security: [{token: [events]}, {token: [admin]}]
+      parameters:
+        - $ref: '#/components/parameters/application'
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: '#/components/schemas/SubscriptionChange'}}}
+      responses:
+        '200': {$ref: '#/components/responses/Subscription'}
+        default: {$ref: '#/components/responses/Problem'}
     delete:
       operationId: deleteSubscription
       summary: Delete a subscription and end its stream

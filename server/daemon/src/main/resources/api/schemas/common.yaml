@@ -32,7 +32,7 @@ Problem:
     offset_lost: {type: boolean, description: 'With `cursor_expired` for a stream or an acknowledgment: the cause is not retention, but the offset is of another cluster or of events that a restore or recovery has lost.'}
 ErrorCode:
   type: string
-  enum: [invalid_request, unauthorized, forbidden, not_found, call_not_found, subscription_not_found,
+  enum: [invalid_request, unauthorized, forbidden, not_found, call_not_found, subscription_not_found, partition_not_found,
     node_not_found, method_not_allowed, request_timeout, invalid_state, call_ended, call_superseded,
     cursor_conflict, consumer_superseded, subscription_conflict, request_expired, cursor_expired,
     request_too_large, request_id_conflict, overloaded, call_offline, unavailable, outcome_unknown]

@@ -16,6 +16,23 @@ SubscriptionDefinition:
     start: {$ref: '#/components/schemas/StartPosition'}
     partitions: {type: integer, minimum: 1, maximum: 64, default: 1, description: A call's partition is its shard modulo this number.}
     order: {$ref: '#/components/schemas/Order'}
+SubscriptionChange:
+  description: An absent property keeps its value. `filter` replaces the whole filter.
+  type: object
+  minProperties: 1
+  properties:
+    filter: {$ref: '#/components/schemas/Filter'}
+    partitions: {type: integer, minimum: 1, maximum: 64}
+    order: {$ref: '#/components/schemas/Order'}
+PendingChange:
+  description: The definition for the events after `after_offset`. It becomes active once every partition has acknowledged that offset.
+  type: object
+  required: [after_offset, filter, partitions, order]
+  properties:
+    after_offset: {$ref: '#/components/schemas/Offset'}
+    filter: {$ref: '#/components/schemas/Filter'}
+    partitions: {type: integer, minimum: 1}
+    order: {$ref: '#/components/schemas/Order'}
 Order:
   description: With `causal`, an event waits until its ancestors in other partitions are acknowledged. With `call`, it never waits.
   type: string
@@ -55,6 +72,7 @@ Subscription:
         filter: {$ref: '#/components/schemas/Filter'}
         partitions: {type: integer, minimum: 1}
         order: {$ref: '#/components/schemas/Order'}
+        pending_change: {$ref: '#/components/schemas/PendingChange'}
         expired: {type: boolean}
         partition_states:
           description: Present if there are several partitions.
@@ -143,7 +161,7 @@ StandbyMessage:
   properties:
     type: {type: string, const: standby}
 AckRequestMessage:
-  description: Another partition waits. Acknowledge the events up to `through_offset` as soon as they are processed.
+  description: Another partition or a pending change waits. Acknowledge the events up to `through_offset` as soon as they are processed.
   type: object
   required: [type, through_offset]
   properties:

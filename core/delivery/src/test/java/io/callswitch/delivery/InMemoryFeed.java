@@ -71,6 +71,11 @@ final class InMemoryFeed implements Feed, Subscriptions {
             }
 
             @Override
+            public void onDefinitionChanged(SubscriptionKey key) {
+                listeners.forEach(listener -> listener.onDefinitionChanged(key));
+            }
+
+            @Override
             public void onPartitionChanged(SubscriptionKey key) {
                 listeners.forEach(listener -> listener.onPartitionChanged(key));
             }
@@ -208,6 +213,11 @@ final class InMemoryFeed implements Feed, Subscriptions {
                 .setApplicationQuota(quota)
                 .setClusterQuota(quota);
         submitOperation(key, Operation.newBuilder().setPut(put), callback);
+    }
+
+    @Override
+    public void change(SubscriptionKey key, Operation.Change change, Consumer<Result<Subscription>> callback) {
+        submitOperation(key, Operation.newBuilder().setChange(change), callback);
     }
 
     @Override

@@ -209,13 +209,14 @@ class PartitionedStreamTest extends PartitionFixture {
     @ValueSource(ints = {SubscriptionKey.NO_PARTITION, 3})
     void refusesAMissingOrUnknownPartition(int partition) {
         node.createSubscription(ALL, CAUSAL);
+        ErrorCode expected = partition == 3 ? ErrorCode.PARTITION_NOT_FOUND : ErrorCode.INVALID_REQUEST;
         RecordingSink running = connect(0);
 
-        assertThat(connect(partition).refusal.code()).isEqualTo(ErrorCode.INVALID_REQUEST);
+        assertThat(connect(partition).refusal.code()).isEqualTo(expected);
         assertThat(node.acknowledge(
                         KEY.withPartition(partition), new Acknowledgment.ThroughOffset(running.consumerEpoch, 0)))
                 .extracting("problem.code")
-                .isEqualTo(ErrorCode.INVALID_REQUEST);
+                .isEqualTo(expected);
         assertThat(running.hasEnded()).isFalse();
     }
 

@@ -20,8 +20,11 @@ public interface FeedListener {
      */
     default void onSuperseded(SubscriptionKey key, long consumerEpoch, Cause cause) {}
 
-    /** Reports an applied acknowledgment, claim or seek, whichever replica received it. */
+    /** Reports an applied acknowledgment, claim, seek or pending change, whichever replica received it. It precedes all later events. */
     default void onPartitionChanged(SubscriptionKey key) {}
+
+    /** Reports that a pending change of the subscription {@code key} is finished or cancelled. Its streams must reconnect. */
+    default void onDefinitionChanged(SubscriptionKey key) {}
 
     /** The operation that ended a consumer epoch. */
     enum Cause {

@@ -23,6 +23,11 @@ final class FeedListeners implements FeedListener {
     }
 
     @Override
+    public void onDefinitionChanged(SubscriptionKey key) {
+        listeners.forEach(listener -> listener.onDefinitionChanged(key));
+    }
+
+    @Override
     public void onPartitionChanged(SubscriptionKey key) {
         listeners.forEach(listener -> listener.onPartitionChanged(key));
     }

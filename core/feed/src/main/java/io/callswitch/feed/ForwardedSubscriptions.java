@@ -81,11 +81,7 @@ final class ForwardedSubscriptions implements Subscriptions {
                     ErrorCode.INVALID_REQUEST,
                     "A subscription name has 1 to " + MAX_NAME_LENGTH + " characters, not "
                             + key.name().length()));
-        } else if (filter.getSerializedSize() > MAX_FILTER_BYTES) {
-            callback.accept(Result.ofError(
-                    ErrorCode.REQUEST_TOO_LARGE,
-                    "The filter has " + filter.getSerializedSize() + " bytes; the limit is " + MAX_FILTER_BYTES));
-        } else {
+        } else if (checkFilterSize(filter, callback)) {
             var put = Operation.Put.newBuilder()
                     .setFilter(filter)
                     .setPartitionCount(partitioning.count())
@@ -95,6 +91,13 @@ final class ForwardedSubscriptions implements Subscriptions {
                     .setMaxTableBytes(MAX_TABLE_BYTES)
                     .setClusterQuota((int) cluster.getSettings().getValue(ClusterSetting.MAX_SUBSCRIPTIONS));
             submit(createOperation(key).setPut(put), callback);
+        }
+    }
+
+    @Override
+    public void change(SubscriptionKey key, Operation.Change change, Consumer<Result<Subscription>> callback) {
+        if (requireFormat4("A change of a subscription", callback) && checkFilterSize(change.getFilter(), callback)) {
+            submit(createOperation(key).setChange(change.toBuilder().setMaxTableBytes(MAX_TABLE_BYTES)), callback);
         }
     }
 
@@ -276,6 +279,17 @@ final class ForwardedSubscriptions implements Subscriptions {
                                         && problem.code() != ErrorCode.SUBSCRIPTION_NOT_FOUND
                                 ? new Result.Failure<>(problem)
                                 : Result.of(read.get())));
+    }
+
+    /** Returns false, having refused the request, if {@code filter} is too large. */
+    private static boolean checkFilterSize(Filter filter, Consumer<Result<Subscription>> callback) {
+        int byteCount = filter.getSerializedSize();
+        if (byteCount > MAX_FILTER_BYTES) {
+            callback.accept(Result.ofError(
+                    ErrorCode.REQUEST_TOO_LARGE,
+                    "The filter has " + byteCount + " bytes; the limit is " + MAX_FILTER_BYTES));
+        }
+        return byteCount <= MAX_FILTER_BYTES;
     }
 
     private boolean canWriteFormat4() {

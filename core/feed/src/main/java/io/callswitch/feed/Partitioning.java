@@ -33,7 +33,9 @@ public record Partitioning(int count, boolean causal) {
             return null;
         }
         return new Problem(
-                ErrorCode.INVALID_REQUEST,
+                key.partition() == SubscriptionKey.NO_PARTITION
+                        ? ErrorCode.INVALID_REQUEST
+                        : ErrorCode.PARTITION_NOT_FOUND,
                 "Subscription '%s' has \"partitions\": %d, so \"partition\" must be from 0 to %d."
                         .formatted(key.name(), count, count - 1));
     }

@@ -2,6 +2,7 @@ package io.callswitch.feed;
 
 import io.callswitch.feed.proto.ConnectionState;
 import io.callswitch.feed.proto.Filter;
+import io.callswitch.feed.proto.PendingChange;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param lagEvents the feed's end offset minus the cursor
  * @param lagMicros the approximate age of the first event after the cursor, or 0 if there is none
  * @param expired whether retention has removed an event after the cursor of any partition
+ * @param definitionOffset the events up to it were acknowledged under an earlier filter or partitioning
  * @param partitions empty unless this is the view of several partitions
  */
 public record Subscription(
@@ -30,6 +32,8 @@ public record Subscription(
         long lagMicros,
         boolean expired,
         Partitioning partitioning,
+        long definitionOffset,
+        @Nullable PendingChange pendingChange,
         Holder holder,
         List<Subscription> partitions) {
 
@@ -46,6 +50,11 @@ public record Subscription(
             @Nullable ConnectionState connection,
             long lastAckMicros,
             String successorId) {}
+
+    /** Returns the last offset to which {@code filter} and {@code partitioning} apply. */
+    public long getEndOffset() {
+        return pendingChange == null ? Long.MAX_VALUE : pendingChange.getAfterOffset();
+    }
 
     /** Returns the view of each partition. A subscription with one partition is its own. */
     public List<Subscription> listPartitions() {

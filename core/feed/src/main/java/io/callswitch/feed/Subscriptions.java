@@ -3,6 +3,7 @@ package io.callswitch.feed;
 import com.google.protobuf.ByteString;
 import io.callswitch.feed.proto.ConnectionStatus;
 import io.callswitch.feed.proto.Filter;
+import io.callswitch.feed.proto.Operation;
 import io.callswitch.protocol.Result;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.Map;
@@ -33,6 +34,12 @@ public interface Subscriptions {
             boolean startEarliest,
             int quota,
             Consumer<Result<Subscription>> callback);
+
+    /**
+     * Changes the filter or the partitioning for the events after the feed's current end. The change is pending until every partition has
+     * acknowledged that offset. Fails with {@code INVALID_REQUEST} before format 4.
+     */
+    void change(SubscriptionKey key, Operation.Change change, Consumer<Result<Subscription>> callback);
 
     void get(SubscriptionKey key, Consumer<Result<Subscription>> callback);
 

@@ -38,6 +38,17 @@ public final class Subscriptions {
         return client.sendGatewayRequest("PUT", formatPath(name), body).thenApply(Subscription::new);
     }
 
+    /** Applies {@code filter} to the events from now on. Running consumers continue, and get the earlier events of the old filter first. */
+    public CompletableFuture<Subscription> changeFilter(String name, Filter filter) {
+        return sendChange(name, Map.of("filter", filter.toMap()));
+    }
+
+    /** Divides the events from now on anew, once all earlier ones are acknowledged. Consumers that share the partitions adapt to that. */
+    public CompletableFuture<Subscription> changePartitions(String name, int partitionCount, Subscription.Order order) {
+        return sendChange(
+                name, Map.of("partitions", partitionCount, "order", order.name().toLowerCase(Locale.ROOT)));
+    }
+
     public CompletableFuture<Subscription> getSubscription(String name) {
         return client.sendGatewayRequest("GET", formatPath(name), null).thenApply(Subscription::new);
     }
@@ -78,6 +89,10 @@ public final class Subscriptions {
                                         && exception.getCode().equals("subscription_not_found")
                                 ? CompletableFuture.completedFuture(existing)
                                 : CompletableFuture.failedFuture(failure)));
+    }
+
+    private CompletableFuture<Subscription> sendChange(String name, Map<String, Object> body) {
+        return client.sendGatewayRequest("PATCH", formatPath(name), body).thenApply(Subscription::new);
     }
 
     private CompletableFuture<Subscription> sendSeek(String name, Map<String, Object> body) {

@@ -9,6 +9,8 @@ import io.callswitch.client.consumer.EventConsumer;
 import io.callswitch.client.consumer.StreamTransport;
 import io.callswitch.client.model.Event;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -243,6 +245,34 @@ class PartitionOwnershipTest extends ScriptedCluster {
         });
 
         assertThat(partitions).containsExactly("0", "1", "2", "3");
+    }
+
+    @Test
+    void leavesARemovedPartitionAndTakesItAgainOnceItIsAdded() throws Exception {
+        var consumer = builder.transport(StreamTransport.SSE).start(this::recordEvent);
+        first.takeRequest().respondWithProblem(400, "invalid_request", "rejected");
+        first.takeRequest().respond(200, "{'name':'billing','partitions':2}");
+        List<String> partitions = new ArrayList<>();
+
+        waitUntil(() -> {
+            while (!first.listWaitingRequests().isEmpty()) {
+                Exchange request = first.takeRequest();
+                if (request.getLine().endsWith("/acks")) {
+                    request.respond(
+                            200,
+                            "{'partitions':%d}"
+                                    .formatted(consumer.getReadiness().isDone() ? 2 : 1));
+                } else if (request.getParameter("partition").contains("1") && !partitions.contains("1")) {
+                    request.respondWithProblem(404, "partition_not_found", "rejected");
+                } else {
+                    request.startStream(7, 0);
+                }
+                partitions.addAll(request.getParameter("partition"));
+            }
+            return Collections.frequency(partitions, "1") == 2;
+        });
+
+        assertThat(consumer.getCompletion()).isNotDone();
     }
 
     private void recordEvent(Event event) {

@@ -286,6 +286,11 @@ class CommandLineTest {
         assertThat(runCommand("subscription", "seek", "bills", "--start=latest", "--partition=1", token)
                         .errors())
                 .contains("must be from 0 to 0");
+        runJsonCommand("subscription", "update", "bills", "--application=finance", "--partitions=3", "--queues=a,b");
+        assertThat(runCommand("subscription", "describe", "bills", token).output())
+                .contains("{\"queues\":[\"a\",\"b\"]}");
+        assertThat(runCommand("subscription", "update", "bills", token).errors())
+                .contains("A change must have");
         runJsonCommand("subscription", "delete", "bills", "--application=finance");
         assertThat(runCommand("subscription", "describe", "bills", token).errors())
                 .contains("subscription_not_found", "'finance' has no subscription 'bills'");

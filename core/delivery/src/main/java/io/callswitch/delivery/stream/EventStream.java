@@ -17,6 +17,7 @@ import io.callswitch.feed.proto.Filter;
 import io.callswitch.protocol.ErrorCode;
 import io.callswitch.protocol.Problem;
 import io.callswitch.runtime.Scheduler;
+import java.util.List;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
@@ -154,8 +155,9 @@ public final class EventStream {
         return status.build();
     }
 
-    /** Passes the view of all partitions of the stream's subscription to its loop. Thread-safe. */
+    /** Passes the view of all partitions of the stream's subscription to its loop. Call it on the core thread. */
     void submitUpdate(Subscription subscription) {
+        reader.limitTo(subscription.getEndOffset());
         getScheduler().execute(() -> follower.applyUpdate(subscription));
     }
 
@@ -189,7 +191,7 @@ public final class EventStream {
     }
 
     public void onLimitChanged() {
-        if (state == StreamState.AT_BARRIER && reader.getPosition() < getBarrierLimit()) {
+        if (state == StreamState.AT_BARRIER && reader.getPosition() < reader.getLimitOffset()) {
             reader.rejoinGroup();
         }
     }
@@ -207,6 +209,10 @@ public final class EventStream {
             loop.getContext().unmatchedRanges().addRanges(consumerEpoch, getScheduler(), getUnmatchedRanges());
         }
         sink.sendReady(consumerEpoch, afterOffset);
+        if (gate == null && request.source() instanceof StreamRequest.Durable durable && durable.clientBarriers()) {
+            // The consumer may have a list from before a change of the partitioning.
+            sink.sendBarriers(List.of(), afterOffset);
+        }
         heartbeatTimer.restart();
     }
 
@@ -339,9 +345,12 @@ public final class EventStream {
         advanceCursorIfPaused();
     }
 
-    /** A gateway may have failed between saving an acknowledgment and moving the cursor, and the consumer has no more to send. */
+    /**
+     * A gateway may have failed between saving an acknowledgment and moving the cursor, and the consumer has no more to send. A consumer that acknowledges
+     * only events would also never reach the offset of a pending change.
+     */
     private void advanceCursorIfPaused() {
-        if (reader.isAtAckLimit()
+        if ((reader.isAtAckLimit() || reader.isAtEnd())
                 && !reader.sendsAllEvents()
                 && request.source() instanceof StreamRequest.Durable durable) {
             loop.acknowledge(durable.key(), new Acknowledgment.CursorCheck(consumerEpoch), _ -> {});

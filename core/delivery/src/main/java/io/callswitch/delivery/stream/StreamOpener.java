@@ -119,6 +119,10 @@ public final class StreamOpener {
         }
         long cursor = subscription.ackedOffset();
         long requestedOffset = view.bounds().requestedOffset().orElse(cursor);
+        if (!view.bounds().offsetLost()) {
+            // The present filter and partition say nothing about which earlier events the consumer got.
+            requestedOffset = Math.max(requestedOffset, subscription.definitionOffset());
+        }
         // Other consumers have processed the events that were acknowledged while a standby waited. Events that do not
         // match may have expired.
         boolean skipsToCursor = stream.isStandby()
@@ -434,6 +438,10 @@ public final class StreamOpener {
                         return;
                     }
                     hasFormat4 = registry.canWriteFormat4();
+                    if (result instanceof Result.Success<Subscription>(Subscription subscription)) {
+                        // The stream may start before the registry has it.
+                        stream.getReader().limitTo(subscription.getEndOffset());
+                    }
                     callback.accept(
                             result.map(subscription -> new SubscriptionView(subscription, getBounds(feed), true)));
                     if (result instanceof Result.Success<Subscription>(Subscription subscription)) {

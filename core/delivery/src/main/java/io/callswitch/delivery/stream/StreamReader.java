@@ -40,6 +40,9 @@ public final class StreamReader {
 
     private volatile long lastSentOffset;
 
+    /** The last offset to which the stream's filter and partition apply. The stream neither sends nor reports a later one. */
+    private volatile long endOffset = Long.MAX_VALUE;
+
     StreamReader(DeliveryLoop loop, EventStream stream, StreamRequest request, StreamSink sink) {
         this.loop = loop;
         this.metrics = loop.getContext().metrics();
@@ -74,7 +77,7 @@ public final class StreamReader {
 
     /** Returns the last offset that the stream may send now. */
     public long getLimitOffset() {
-        return Math.min(getAckLimit(), stream.getBarrierLimit());
+        return Math.min(endOffset, Math.min(getAckLimit(), stream.getBarrierLimit()));
     }
 
     /** Returns whether the stream should join a group. Otherwise it has closed, or now waits for its consumer or another partition. */
@@ -91,7 +94,7 @@ public final class StreamReader {
         } else if (!sink.isWritable()) {
             metrics.blocks.increment();
             stream.blockOnSocket();
-        } else if (position >= stream.getBarrierLimit()) {
+        } else if (position >= getLimitOffset()) {
             stream.setState(StreamState.AT_BARRIER);
         } else {
             return true;
@@ -193,7 +196,17 @@ public final class StreamReader {
     }
 
     long getScannedOffset() {
-        return selection == null ? position : Math.max(position, selection.getSentOffset());
+        return selection == null ? position : Math.max(position, Math.min(selection.getSentOffset(), endOffset));
+    }
+
+    /** The core thread must call this before it passes on any event after {@code offset}. */
+    void limitTo(long offset) {
+        long previous = endOffset;
+        endOffset = Math.min(previous, offset);
+    }
+
+    boolean isAtEnd() {
+        return getScannedOffset() >= endOffset;
     }
 
     /** Returns 0 before the first event. Thread-safe. */

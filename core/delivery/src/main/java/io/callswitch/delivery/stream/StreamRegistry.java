@@ -32,6 +32,9 @@ public final class StreamRegistry implements FeedListener {
     private static final Problem FEED_LOST = new Problem(
             ErrorCode.UNAVAILABLE, "This gateway is not following the feed. Retry, or connect to another one.");
 
+    private static final Problem REDEFINED =
+            new Problem(ErrorCode.UNAVAILABLE, "The subscription's filter or partitions have changed. Reconnect.");
+
     private static final long REPORT_INTERVAL_MICROS = 500_000;
 
     private final Feed feed;
@@ -106,6 +109,12 @@ public final class StreamRegistry implements FeedListener {
     void addStream(Subscription connected, EventStream stream) {
         Subscription current = feed.getSubscriptions().findLocal(connected.key());
         if (current != null && current.consumerEpoch() == connected.consumerEpoch()) {
+            // A change may have followed the connect in the same entry of the log.
+            if (!current.filter().equals(connected.filter())
+                    || !current.partitioning().equals(connected.partitioning())) {
+                closeAsRedefined(stream);
+                return;
+            }
             SubscriptionKey key = connected.key().withoutPartition();
             registrations
                     .computeIfAbsent(key, _ -> new ArrayList<>(1))
@@ -114,6 +123,8 @@ public final class StreamRegistry implements FeedListener {
             reporter.addStream(connected.consumerEpoch(), stream);
             if (connected.partitioning().count() > 1) {
                 partitionedKeys.add(key);
+            }
+            if (connected.partitioning().count() > 1 || current.pendingChange() != null) {
                 onPartitionChanged(connected.key());
             }
         } else {
@@ -149,6 +160,14 @@ public final class StreamRegistry implements FeedListener {
     }
 
     @Override
+    public void onDefinitionChanged(SubscriptionKey key) {
+        for (Registration registration : removeRegistrations(key, _ -> true)) {
+            reporter.removeStream(registration.consumerEpoch(), /* closedByConsumer= */ false);
+            closeAsRedefined(registration.stream());
+        }
+    }
+
+    @Override
     public void onPartitionChanged(SubscriptionKey key) {
         List<Registration> streams = registrations.get(key.withoutPartition());
         Subscription subscription =
@@ -179,6 +198,12 @@ public final class StreamRegistry implements FeedListener {
             streams.removeAll(removed);
         }
         return removed;
+    }
+
+    /** The stream's loop may get later events before it runs the close. */
+    private void closeAsRedefined(EventStream stream) {
+        stream.getReader().limitTo(feed.getEndOffset());
+        stream.getScheduler().execute(() -> stream.closeWithProblem(REDEFINED));
     }
 
     private static void supersedeStream(EventStream stream, Cause cause) {

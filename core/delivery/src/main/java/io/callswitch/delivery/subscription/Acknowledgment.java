@@ -12,6 +12,6 @@ public sealed interface Acknowledgment {
     /** The events of each call in {@code sequences}, up to its sequence. */
     record OfCalls(long consumerEpoch, Map<String, Long> sequences) implements Acknowledgment {}
 
-    /** The gateway's own request to move the cursor over saved acknowledgments. It saves nothing otherwise, because a save counts as the consumer's activity. */
+    /** The gateway's own request to move the cursor over saved acknowledgments, and toward the offset of a pending change. It saves nothing otherwise, because a save counts as the consumer's activity. */
     record CursorCheck(long consumerEpoch) implements Acknowledgment {}
 }

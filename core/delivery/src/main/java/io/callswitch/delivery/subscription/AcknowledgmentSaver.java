@@ -117,14 +117,27 @@ final class AcknowledgmentSaver {
             return;
         }
         Partition partition = Partition.of(current);
-        for (String callId : sequences.keySet()) {
-            if (!partition.containsShard(CallIds.parseShard(callId))) {
+        Map<String, Long> otherSequences = new LinkedHashMap<>(sequences);
+        otherSequences.keySet().removeIf(callId -> partition.containsShard(CallIds.parseShard(callId)));
+        if (otherSequences.isEmpty()) {
+            searchOffsets(current, sequences, offsets -> saveCalls(current, offsets));
+            return;
+        }
+        // A change of the partition count may have overtaken this acknowledgment. The cursor then covers its events.
+        searchOffsets(current, otherSequences, offsets -> {
+            if (offsets.isEmpty()) {
+                sequences.keySet().removeAll(otherSequences.keySet());
+                findOffsets(current);
+            } else {
                 reportFailure(new Problem(
                         ErrorCode.INVALID_REQUEST,
-                        "Call \"%s\" is not in partition %d.".formatted(callId, partition.index())));
-                return;
+                        "Call \"%s\" is not in partition %d."
+                                .formatted(otherSequences.keySet().iterator().next(), partition.index())));
             }
-        }
+        });
+    }
+
+    private void searchOffsets(Subscription current, Map<String, Long> sequencesByCall, Consumer<LongList> onSuccess) {
         // Lineage needs a scan of all events. Ignoring it can only acknowledge events that are never sent.
         var matcher = new EventMatcher(current.filter().toBuilder()
                 .clearCallIds()
@@ -135,9 +148,9 @@ final class AcknowledgmentSaver {
                         FilterKeys.fromEvent(WireMessage.wrapContent(event, EventJson.MAX_FIELD_NUMBER)));
         feedClient.<LongList>searchStore(
                 key.application(),
-                (feed, onFound) ->
-                        feed.getSubscriptions().findOffsets(sequences, current.ackedOffset(), eventFilter, onFound),
-                offsets -> saveCalls(current, offsets),
+                (feed, onFound) -> feed.getSubscriptions()
+                        .findOffsets(sequencesByCall, current.ackedOffset(), eventFilter, onFound),
+                onSuccess,
                 this::reportFailure);
     }
 
@@ -171,7 +184,11 @@ final class AcknowledgmentSaver {
     private void findCursor(Subscription subscription, AckedOffsets acked, LongConsumer onFound) {
         Filter filter = subscription.filter();
         Partition partition = Partition.of(subscription);
-        if (acked.getHighestOffset() <= acked.cursor() || (Filters.isEmpty(filter) && partition.hasAllShards())) {
+        long endOffset = subscription.getEndOffset();
+        long limitOffset = !sentByConsumer && subscription.pendingChange() != null
+                ? endOffset
+                : Math.min(acked.getHighestOffset(), endOffset);
+        if (limitOffset <= acked.cursor() || (Filters.isEmpty(filter) && partition.hasAllShards())) {
             onFound.accept(acked.cursor());
             return;
         }
@@ -181,14 +198,7 @@ final class AcknowledgmentSaver {
                 filter,
                 acked.cursor(),
                 matcher -> fanOut.addScanner(new MatchSearch(
-                        key.application(),
-                        matcher,
-                        partition,
-                        acked,
-                        acked.getHighestOffset(),
-                        () -> false,
-                        onFound,
-                        onFailure)),
+                        key.application(), matcher, partition, acked, limitOffset, () -> false, onFound, onFailure)),
                 onFailure);
     }
 

@@ -7,6 +7,7 @@ import io.callswitch.feed.Subscription;
 import io.callswitch.feed.SubscriptionKey;
 import io.callswitch.feed.Subscriptions;
 import io.callswitch.protocol.ErrorCode;
+import io.callswitch.protocol.Problem;
 import io.callswitch.protocol.Result;
 import io.callswitch.runtime.Scheduler;
 import java.util.ArrayList;
@@ -133,10 +134,11 @@ public final class Standbys {
 
         /** {@code subscription} is the view of all partitions. */
         boolean tryFinish(@Nullable Subscription subscription) {
-            if (subscription == null
-                    || key.partition() >= subscription.partitioning().count()) {
-                callback.accept(Result.ofError(
-                        ErrorCode.SUBSCRIPTION_NOT_FOUND, "Subscription '" + key.name() + "' was deleted."));
+            Problem refusal = subscription == null
+                    ? new Problem(ErrorCode.SUBSCRIPTION_NOT_FOUND, "Subscription '" + key.name() + "' was deleted.")
+                    : subscription.partitioning().validateKey(key);
+            if (subscription == null || refusal != null) {
+                callback.accept(new Result.Failure<>(Objects.requireNonNull(refusal)));
                 return true;
             }
             if (isInstanceSilent(subscription)) {

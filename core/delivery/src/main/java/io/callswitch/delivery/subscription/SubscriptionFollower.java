@@ -7,14 +7,18 @@ import io.callswitch.delivery.stream.StreamSink;
 import io.callswitch.feed.Subscription;
 import io.callswitch.protocol.ErrorCode;
 import io.callswitch.protocol.Problem;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Applies the changes of a subscription to one of its streams. */
 public final class SubscriptionFollower {
+    private static final long END_POLL_MICROS = 50_000;
+
     private final DeliveryLoop loop;
     private final EventStream stream;
     private final StreamSink sink;
     private boolean releaseRequested;
+    private boolean hasPendingChange;
 
     public SubscriptionFollower(DeliveryLoop loop, EventStream stream, StreamSink sink) {
         this.loop = loop;
@@ -50,6 +54,20 @@ public final class SubscriptionFollower {
                 && !partition.holder().successorId().isEmpty()) {
             releaseRequested = true;
             sink.sendReleaseRequest();
+        }
+        if (!hasPendingChange && subscription.pendingChange() != null) {
+            hasPendingChange = true;
+            requestAckAtEnd(subscription.getEndOffset());
+        }
+    }
+
+    /** Polls, because a filtered stream passes offsets without any call. */
+    private void requestAckAtEnd(long endOffset) {
+        if (stream.isStarted() && stream.getScannedOffset() >= endOffset) {
+            stream.getUnmatchedRanges().recordAnnouncement();
+            sink.sendAckRequest(endOffset, List.of());
+        } else if (!stream.isClosed()) {
+            stream.getScheduler().schedule(END_POLL_MICROS, () -> requestAckAtEnd(endOffset));
         }
     }
 }

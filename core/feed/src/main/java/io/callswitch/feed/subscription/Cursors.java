@@ -18,6 +18,9 @@ final class Cursors {
                     ErrorCode.CURSOR_EXPIRED, "Offset " + offset + " is below the retention floor " + floorOffset);
         }
         var changed = current.toBuilder().clearUnmatchedEventCount().clearAckedOffsetsAboveCursor();
+        if (offset < current.getDefinitionOffset()) {
+            changed.clearDefinitionOffset();
+        }
         long cursor = offset;
         if (seek.hasPartition() && offset > current.getAckedOffset()) {
             for (long ackedOffset : current.getAckedOffsetsAboveCursorList()) {
@@ -81,6 +84,7 @@ final class Cursors {
     static SubscriptionState.Builder move(SubscriptionState current, long distance) {
         return current.toBuilder()
                 .setAckedOffset(current.getAckedOffset() + distance)
+                .setDefinitionOffset(current.getDefinitionOffset() == 0 ? 0 : current.getDefinitionOffset() + distance)
                 .clearAckedOffsetsAboveCursor()
                 .addAllAckedOffsetsAboveCursor(current.getAckedOffsetsAboveCursorList().stream()
                         .map(offset -> offset + distance)

@@ -2,11 +2,11 @@ package io.callswitch.feed.subscription;
 
 import io.callswitch.feed.FeedListener;
 import io.callswitch.feed.FeedListener.Cause;
-import io.callswitch.feed.Partitioning;
 import io.callswitch.feed.SubscriptionKey;
 import io.callswitch.feed.proto.FeedSnapshot;
 import io.callswitch.feed.proto.Filter;
 import io.callswitch.feed.proto.Operation;
+import io.callswitch.feed.proto.PendingChange;
 import io.callswitch.feed.proto.SubscriptionState;
 import io.callswitch.protocol.ErrorCode;
 import io.callswitch.protocol.ProblemException;
@@ -17,10 +17,8 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -71,19 +69,24 @@ public final class SubscriptionTable {
 
     /** Estimates the memory of the parts of a subscription that have no small bound. Replicas must agree on the result. */
     public static long countBytes(SubscriptionState subscription) {
-        Filter filter = subscription.getFilter();
-        long valueCount = (long) filter.getAgentIdsCount()
-                + filter.getQueuesCount()
-                + filter.getCallIdsCount()
-                + filter.getInteractionIdsCount();
         long partitionBytes = 0;
         for (SubscriptionState partition : subscription.getPartitionsList()) {
             partitionBytes += PARTITION_BYTES + (long) Long.BYTES * partition.getAckedOffsetsAboveCursorCount();
         }
-        return filter.getSerializedSize()
-                + valueCount * VALUE_OVERHEAD_BYTES
+        PendingChange change = subscription.getPendingChange();
+        return countBytes(subscription.getFilter())
+                + countBytes(change.getFilter())
+                + (long) PARTITION_BYTES * change.getPartitionCount()
                 + partitionBytes
                 + (long) Long.BYTES * subscription.getAckedOffsetsAboveCursorCount();
+    }
+
+    private static long countBytes(Filter filter) {
+        long valueCount = (long) filter.getAgentIdsCount()
+                + filter.getQueuesCount()
+                + filter.getCallIdsCount()
+                + filter.getInteractionIdsCount();
+        return filter.getSerializedSize() + valueCount * VALUE_OVERHEAD_BYTES;
     }
 
     /** Returns null if the subscription, or the partition that {@code key} names, does not exist. */
@@ -114,8 +117,8 @@ public final class SubscriptionTable {
     /** Moves every cursor by {@code distance}, and skips the consumer epochs through {@code lastSkippedEpoch}. */
     public void moveCursors(long distance, long lastSkippedEpoch) {
         lastConsumerEpoch = Math.max(lastConsumerEpoch, lastSkippedEpoch);
-        subscriptions.replaceAll((key, subscription) ->
-                Partitions.changePartitions(subscription, key, partition -> Cursors.move(partition, distance)));
+        subscriptions.replaceAll((key, subscription) -> Partitions.changePartitions(
+                Definitions.moveChange(subscription, distance), key, partition -> Cursors.move(partition, distance)));
     }
 
     /** Applies a committed operation to a feed that retains the offsets in ({@code floorOffset}, {@code endOffset}]. */
@@ -137,32 +140,38 @@ public final class SubscriptionTable {
             if (operation.hasPartition() || operation.hasConnect() || operation.hasAcknowledge()) {
                 Partitions.requirePartition(current, partitionKey);
             }
-            return Result.of(
-                    switch (operation.getActionCase()) {
-                        case ACTION_NOT_SET -> current;
-                        case PUT -> requireSameDefinition(current, operation.getPut());
-                        case DELETE -> delete(key, current);
-                        case SEEK_OFFSET ->
-                            raiseEpoch(
-                                    partitionKey,
-                                    current,
-                                    Cause.SEEK,
-                                    partition -> Assignments.replaceInstance(
-                                            Cursors.seek(partition, operation, floorOffset, endOffset), ""));
-                        case CONNECT ->
-                            raiseEpoch(
-                                    partitionKey,
-                                    current,
-                                    Cause.CONNECT,
-                                    partition -> Assignments.connect(partition, operation.getConnect()));
-                        case ACKNOWLEDGE -> acknowledge(partitionKey, current, operation.getAcknowledge(), endOffset);
-                        case REPORT ->
-                            changeConnections(
-                                    partitionKey,
-                                    current,
-                                    partition -> Assignments.applyReport(partition, operation.getReport()));
-                        case CLAIMING_INSTANCE_ID -> claim(partitionKey, current, operation.getClaimingInstanceId());
-                    });
+            SubscriptionState changed = switch (operation.getActionCase()) {
+                case ACTION_NOT_SET -> current;
+                case PUT -> Definitions.requireSame(current, operation.getPut());
+                case DELETE -> delete(key, current);
+                case SEEK_OFFSET ->
+                    raiseEpoch(
+                            partitionKey,
+                            current,
+                            Cause.SEEK,
+                            partition -> Assignments.replaceInstance(
+                                    Cursors.seek(partition, operation, floorOffset, endOffset), ""));
+                case CONNECT ->
+                    raiseEpoch(
+                            partitionKey,
+                            current,
+                            Cause.CONNECT,
+                            partition -> Assignments.connect(partition, operation.getConnect()));
+                case ACKNOWLEDGE -> acknowledge(partitionKey, current, operation.getAcknowledge(), endOffset);
+                case REPORT ->
+                    changeConnections(
+                            partitionKey,
+                            current,
+                            partition -> Assignments.applyReport(partition, operation.getReport()));
+                case CLAIMING_INSTANCE_ID -> claim(partitionKey, current, operation.getClaimingInstanceId());
+                case CHANGE -> beginChange(key, current, operation.getChange(), endOffset);
+            };
+            if (!operation.hasDelete() && Definitions.isChangeDue(changed)) {
+                SubscriptionState finished = replaceDefinition(key, changed, Definitions.finishChange(changed));
+                // The result of one partition's operation describes that partition, which may no longer exist.
+                return Result.of(operation.hasPartition() || operation.hasAcknowledge() ? changed : finished);
+            }
+            return Result.of(changed);
         } catch (ProblemException exception) {
             return new Result.Failure<>(exception.getProblem());
         }
@@ -213,6 +222,29 @@ public final class SubscriptionTable {
         countsByApplication.computeIfPresent(key.application(), (_, count) -> count == 1 ? null : count - 1);
         listener.onSuperseded(key, ++lastConsumerEpoch, Cause.DELETE);
         return current;
+    }
+
+    private SubscriptionState beginChange(
+            SubscriptionKey key, SubscriptionState current, Operation.Change change, long endOffset) {
+        SubscriptionState changed = Definitions.beginChange(current, change, endOffset);
+        if (current.hasPendingChange() && !changed.hasPendingChange()) {
+            return replaceDefinition(key, current, changed);
+        }
+        if (countBytes(changed) > countBytes(current)) {
+            requireCapacity(key.application(), change.getMaxTableBytes());
+        }
+        store(key, current, changed);
+        listener.onPartitionChanged(key);
+        return changed;
+    }
+
+    private SubscriptionState replaceDefinition(
+            SubscriptionKey key, SubscriptionState current, SubscriptionState changed) {
+        store(key, current, changed);
+        connections.removeSubscription(current);
+        connections.addSubscription(key, changed);
+        listener.onDefinitionChanged(key);
+        return changed;
     }
 
     private SubscriptionState raiseEpoch(
@@ -276,37 +308,13 @@ public final class SubscriptionTable {
             SubscriptionState current,
             Function<SubscriptionState, SubscriptionState.Builder> change) {
         SubscriptionState subscription = Partitions.changePartitions(current, key, change);
-        subscriptions.put(key.withoutPartition(), subscription);
-        budget.addBytes(key.application(), countBytes(subscription) - countBytes(current));
+        store(key, current, subscription);
         return subscription;
     }
 
-    private static SubscriptionState requireSameDefinition(SubscriptionState current, Operation.Put put) {
-        if (!toValueSets(current.getFilter()).equals(toValueSets(put.getFilter()))) {
-            throw new ProblemException(
-                    ErrorCode.SUBSCRIPTION_CONFLICT,
-                    "Subscription '" + current.getName() + "' exists with another filter");
-        }
-        Partitioning partitioning = Partitions.getPartitioning(current);
-        if (partitioning.count() != Math.max(1, put.getPartitionCount())
-                || (partitioning.count() > 1 && current.getCallOrder() != put.getCallOrder())) {
-            throw new ProblemException(
-                    ErrorCode.SUBSCRIPTION_CONFLICT,
-                    "Subscription '%s' exists with \"partitions\": %d and \"order\": \"%s\""
-                            .formatted(current.getName(), partitioning.count(), partitioning.formatOrder()));
-        }
-        return current;
-    }
-
-    private static List<Set<String>> toValueSets(Filter filter) {
-        return Stream.of(
-                        filter.getTypesList(),
-                        filter.getAgentIdsList(),
-                        filter.getQueuesList(),
-                        filter.getCallIdsList(),
-                        filter.getInteractionIdsList())
-                .map(Set::<String>copyOf)
-                .toList();
+    private void store(SubscriptionKey key, SubscriptionState current, SubscriptionState changed) {
+        subscriptions.put(key.withoutPartition(), changed);
+        budget.addBytes(key.application(), countBytes(changed) - countBytes(current));
     }
 
     /** Returns the epoch of a subscription or partition, or 0 if it does not exist. */

@@ -39,6 +39,8 @@ public record SubscriptionViews(long floorOffset, long endOffset, LongUnaryOpera
                 cursor == endOffset ? 0 : ageMicros.applyAsLong(cursor + 1),
                 state.getAckedOffset() < floorOffset,
                 Partitions.getPartitioning(state),
+                described.getDefinitionOffset(),
+                state.hasPendingChange() ? state.getPendingChange() : null,
                 new Subscription.Holder(
                         described.getInstanceId(),
                         described.getAttempt(),

@@ -4,6 +4,7 @@ import io.callswitch.client.model.CallswitchException;
 import io.callswitch.client.model.RequestIds;
 import io.callswitch.client.transport.Endpoint;
 import io.netty.channel.EventLoopGroup;
+import java.util.BitSet;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -42,7 +43,7 @@ public final class EventConsumer implements AutoCloseable {
 
     // Guarded by this.
     private @Nullable Throwable failure;
-    private int sharedPartitionCount;
+    private final BitSet sharedPartitions = new BitSet();
     private boolean paused;
     private boolean stopping;
 
@@ -135,7 +136,11 @@ public final class EventConsumer implements AutoCloseable {
     private void handleStreamEnd(StreamConsumer stream, Assignment assignment, @Nullable Throwable cause) {
         String code = stream.getFatalErrorCode();
         synchronized (this) {
-            if (!stopping
+            if (code.equals("partition_not_found") && options.partition() == Assignment.NO_PARTITION) {
+                // A change has removed the partition, after all its events were acknowledged.
+                sharedPartitions.clear(assignment.partition());
+                stream.getReadiness().complete(UNKNOWN_OFFSET);
+            } else if (!stopping
                     && assignment.shared()
                     && (cause == null || code.equals(SUPERSEDED) || stream.hasFailedLastAck())) {
                 var unused = startStream(assignment).thenAccept(stream.getReadiness()::complete);
@@ -176,9 +181,9 @@ public final class EventConsumer implements AutoCloseable {
                 });
     }
 
-    /** A subscription that is deleted and created again can have more partitions than this consumer shares. */
+    /** A subscription that is changed, or deleted and created again, can have more partitions than this consumer shares. */
     private synchronized void handlePartitionCount(Assignment assignment, int partitionCount) {
-        if (sharedPartitionCount > 0) {
+        if (!sharedPartitions.isEmpty()) {
             var unused = startPartitions(assignment, partitionCount);
         }
     }
@@ -186,9 +191,12 @@ public final class EventConsumer implements AutoCloseable {
     /** Starts the missing streams below {@code partitionCount}, and returns the lowest offset of their readiness. */
     private synchronized CompletableFuture<Long> startPartitions(Assignment assignment, int partitionCount) {
         var lowestOffset = CompletableFuture.completedFuture(UNKNOWN_OFFSET);
-        while (sharedPartitionCount < partitionCount) {
+        for (int index = sharedPartitions.nextClearBit(0);
+                index < partitionCount;
+                index = sharedPartitions.nextClearBit(index)) {
+            sharedPartitions.set(index);
             lowestOffset = lowestOffset.thenCombine(
-                    startStream(assignment.sharePartition(sharedPartitionCount++)), EventConsumer::getLowerOffset);
+                    startStream(assignment.sharePartition(index)), EventConsumer::getLowerOffset);
         }
         return lowestOffset;
     }

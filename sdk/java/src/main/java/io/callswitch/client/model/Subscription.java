@@ -24,6 +24,11 @@ public record Subscription(JsonNode json) {
         return json.path("partitions").asInt(1);
     }
 
+    /** Returns whether a change of the filter or the partitions waits for the acknowledgment of earlier events. */
+    public boolean hasPendingChange() {
+        return json.has("pending_change");
+    }
+
     public String getName() {
         return json.path("name").asString();
     }

@@ -6,6 +6,9 @@ import io.callswitch.feed.Subscription;
 import io.callswitch.feed.SubscriptionKey;
 import io.callswitch.feed.SubscriptionPage;
 import io.callswitch.feed.proto.ConnectionState;
+import io.callswitch.feed.proto.Filter;
+import io.callswitch.feed.proto.Operation;
+import io.callswitch.feed.proto.PendingChange;
 import io.callswitch.protocol.CallIds;
 import io.callswitch.server.http.Json;
 import java.time.Instant;
@@ -21,6 +24,7 @@ import tools.jackson.databind.JsonNode;
 /** The JSON of subscriptions and acknowledgments. */
 final class SubscriptionJson {
     private static final int MAX_QUOTED_ID_LENGTH = 64;
+    private static final List<String> CHANGE_FIELDS = List.of("filter", "partitions", "order");
     private static final List<String> ACKNOWLEDGMENT_FIELDS =
             List.of("type", "partition", "consumer_epoch", "offset", "calls");
 
@@ -38,6 +42,25 @@ final class SubscriptionJson {
             throw Inputs.createInvalidRequest("\"order\" must be \"causal\" or \"call\".");
         }
         return new Partitioning(count.isInt() ? count.intValue() : 1, order.equals("causal"));
+    }
+
+    static Operation.Change parseChange(JsonNode body) {
+        Inputs.requireObject("A change of a subscription", body, CHANGE_FIELDS);
+        if (CHANGE_FIELDS.stream().noneMatch(body::hasNonNull)) {
+            throw Inputs.createInvalidRequest("A change must have \"filter\", \"partitions\" or \"order\".");
+        }
+        Partitioning partitioning = parsePartitioning(body);
+        var change = Operation.Change.newBuilder();
+        if (body.hasNonNull("filter")) {
+            change.setFilter(FilterJson.parseObject(body.path("filter")));
+        }
+        if (body.hasNonNull("partitions")) {
+            change.setPartitionCount(partitioning.count());
+        }
+        if (body.hasNonNull("order")) {
+            change.setCallOrder(!partitioning.causal());
+        }
+        return change.build();
     }
 
     /** Returns the key of the partition that an acknowledgment or a seek names, or {@code defaultKey} if it names none. */
@@ -101,9 +124,17 @@ final class SubscriptionJson {
         generator.writeStartObject();
         generator.writeStringProperty("name", subscription.key().name());
         generator.writeStringProperty("application", subscription.key().application());
-        FilterJson.writeFilter(generator, subscription.filter());
-        generator.writeNumberProperty("partitions", subscription.partitioning().count());
-        generator.writeStringProperty("order", subscription.partitioning().formatOrder());
+        writeDefinition(generator, subscription.filter(), subscription.partitioning());
+        PendingChange change = subscription.pendingChange();
+        if (change != null) {
+            generator.writeObjectPropertyStart("pending_change");
+            generator.writeNumberProperty("after_offset", change.getAfterOffset());
+            writeDefinition(
+                    generator,
+                    change.getFilter(),
+                    new Partitioning(change.getPartitionCount(), !change.getCallOrder()));
+            generator.writeEndObject();
+        }
         generator.writeBooleanProperty("expired", subscription.expired());
         writeProgress(generator, subscription);
         if (!subscription.partitions().isEmpty()) {
@@ -116,6 +147,12 @@ final class SubscriptionJson {
             generator.writeEndArray();
         }
         generator.writeEndObject();
+    }
+
+    private static void writeDefinition(JsonGenerator generator, Filter filter, Partitioning partitioning) {
+        FilterJson.writeFilter(generator, filter);
+        generator.writeNumberProperty("partitions", partitioning.count());
+        generator.writeStringProperty("order", partitioning.formatOrder());
     }
 
     /** Writes the state of one partition, or the summary of several. */

@@ -6,6 +6,7 @@ import io.callswitch.feed.Partitioning;
 import io.callswitch.feed.Subscription;
 import io.callswitch.feed.SubscriptionKey;
 import io.callswitch.feed.proto.Filter;
+import io.callswitch.feed.proto.Operation;
 import io.callswitch.history.CallHistory;
 import io.callswitch.protocol.Result;
 import io.callswitch.protocol.proto.Scope;
@@ -18,7 +19,7 @@ import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import tools.jackson.databind.JsonNode;
 
-/** Creates, reads, acknowledges, moves and deletes subscriptions. */
+/** Creates, reads, changes, acknowledges, moves and deletes subscriptions. */
 record SubscriptionRoutes(Gateway gateway, CallHistory history, JsonArrayResponse.Factory responses) {
     private static final int MAX_PAGE_SIZE = 1000;
     private static final List<String> POSITION_FIELDS = List.of("offset", "start", "time");
@@ -33,6 +34,7 @@ record SubscriptionRoutes(Gateway gateway, CallHistory history, JsonArrayRespons
         router.addAuthenticatedRoute(HttpMethod.GET, "/v1/subscriptions", this::listSubscriptions);
         router.addRoute(HttpMethod.PUT, "/v1/subscriptions/{name}", Scope.EVENTS, this::putSubscription);
         router.addAuthenticatedRoute(HttpMethod.GET, "/v1/subscriptions/{name}", this::getSubscription);
+        router.addAuthenticatedRoute(HttpMethod.PATCH, "/v1/subscriptions/{name}", this::changeSubscription);
         router.addAuthenticatedRoute(HttpMethod.DELETE, "/v1/subscriptions/{name}", this::deleteSubscription);
         router.addAuthenticatedRoute(HttpMethod.POST, "/v1/subscriptions/{name}/seek", this::seekSubscription);
         router.addRoute(HttpMethod.POST, "/v1/subscriptions/{name}/acks", Scope.EVENTS, this::acknowledgeEvents);
@@ -43,7 +45,7 @@ record SubscriptionRoutes(Gateway gateway, CallHistory history, JsonArrayRespons
         String application = exchange.getQueryParameter("application");
         if (application != null && !application.equals(exchange.getPrincipal().application())) {
             throw Inputs.createInvalidRequest(
-                    "\"application\" can name another application only to list, read, seek or delete its subscriptions.");
+                    "\"application\" can name another application only to list, read, change, seek or delete its subscriptions.");
         }
         return new SubscriptionKey(exchange.getPrincipal().application(), parseName(exchange));
     }
@@ -103,6 +105,13 @@ record SubscriptionRoutes(Gateway gateway, CallHistory history, JsonArrayRespons
     private void getSubscription(Exchange exchange) {
         SubscriptionKey key = parseManagedKey(exchange);
         gateway.callSubscriptions(subscriptions -> subscriptions.get(key, createResponder(exchange)));
+    }
+
+    private void changeSubscription(Exchange exchange) {
+        SubscriptionKey key = parseManagedKey(exchange);
+        exchange.startAudit();
+        Operation.Change change = SubscriptionJson.parseChange(exchange.readJsonObject());
+        gateway.callSubscriptions(subscriptions -> subscriptions.change(key, change, createResponder(exchange)));
     }
 
     private void deleteSubscription(Exchange exchange) {

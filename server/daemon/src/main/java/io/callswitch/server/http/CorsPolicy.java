@@ -30,7 +30,7 @@ record CorsPolicy(List<String> allowedOrigins) {
     static FullHttpResponse createPreflightResponse() {
         var response = new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.OK);
         response.headers()
-                .set(HttpHeaderNames.ACCESS_CONTROL_ALLOW_METHODS, "GET, POST, PUT, DELETE")
+                .set(HttpHeaderNames.ACCESS_CONTROL_ALLOW_METHODS, "GET, POST, PUT, PATCH, DELETE")
                 .set(
                         HttpHeaderNames.ACCESS_CONTROL_ALLOW_HEADERS,
                         "authorization, content-type, idempotency-key, last-event-id, callswitch-resume-epoch, callswitch-barriers")

@@ -5,6 +5,7 @@ import io.callswitch.cli.support.Output;
 import io.callswitch.client.CallswitchClient;
 import io.callswitch.client.Subscriptions;
 import io.callswitch.client.model.CallswitchException;
+import io.callswitch.client.model.Filter;
 import io.callswitch.client.transport.Paths;
 import io.netty.handler.codec.http.QueryStringEncoder;
 import java.util.HashMap;
@@ -20,20 +21,26 @@ import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.JsonNodeFactory;
 import tools.jackson.databind.node.ObjectNode;
 
 /** Shows and manages subscriptions. */
-@Command(name = "subscription", description = "List, describe, seek and delete subscriptions.")
+@Command(name = "subscription", description = "List, describe, update, seek and delete subscriptions.")
 public final class SubscriptionCommand {
     private static final List<String> STATE_HEADER =
             List.of("LAG EVENTS", "LAG SECONDS", "CONNECTED", "GATEWAY", "BLOCKED", "STALLED", "LAST ACK");
     private static final List<String> STATE_FIELDS =
             List.of("lag_events", "lag_seconds", "connected", "gateway", "blocked", "stalled", "last_ack_time");
+
+    @Spec
+    private CommandSpec spec;
 
     /** The subscription that a command addresses. */
     static final class Target {
@@ -130,6 +137,9 @@ public final class SubscriptionCommand {
             output.printLine(field + ": " + Output.formatValue(result.path(field)));
         }
         output.printLine("filter: " + result.path("filter"));
+        if (result.has("pending_change")) {
+            output.printLine("pending_change: " + result.path("pending_change"));
+        }
         output.printLine("");
         printStates(
                 output,
@@ -138,6 +148,36 @@ public final class SubscriptionCommand {
                 result.has("partition_states")
                         ? result.path("partition_states")
                         : JsonNodeFactory.instance.arrayNode().add(((ObjectNode) result).put("partition", 0)));
+    }
+
+    @Command(
+            name = "update",
+            description =
+                    "Change the filter or the partitions for the events from now on. Filter options replace the whole filter.")
+    void updateSubscription(
+            @Mixin Target target,
+            @Mixin FilterOptions filterOptions,
+            @Option(names = "--all-events", description = "Remove the filter.") boolean allEvents,
+            @Option(names = "--partitions", paramLabel = "N", description = "The new number of partitions.") @Nullable
+                    Integer partitionCount,
+            @Option(names = "--order", paramLabel = "ORDER", description = "causal or call.") @Nullable String order,
+            @Mixin Output output) {
+        Filter filter = filterOptions.createFilter();
+        if (allEvents && !filter.equals(Filter.ALL)) {
+            throw new ParameterException(spec.commandLine(), "--all-events excludes the other filter options.");
+        }
+        Map<String, Object> body = new HashMap<>();
+        body.put("filter", allEvents || !filter.equals(Filter.ALL) ? filter.toMap() : null);
+        body.put("partitions", partitionCount);
+        body.put("order", order);
+        JsonNode result = target.sendRequest("PATCH", "", body);
+        JsonNode afterOffset = result.path("pending_change").path("after_offset");
+        output.printResult(
+                result,
+                "Subscription " + target.name
+                        + (afterOffset.isMissingNode()
+                                ? " is changed."
+                                : " changes once offset " + afterOffset + " is acknowledged."));
     }
 
     @Command(name = "seek", description = "Move the cursor of every partition, or of one, which ends their streams.")

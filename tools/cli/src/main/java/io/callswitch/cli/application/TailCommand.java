@@ -10,7 +10,6 @@ import io.callswitch.client.model.Filter;
 import io.callswitch.client.model.Subscription;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -55,24 +54,8 @@ public final class TailCommand implements Runnable {
     @Option(names = "--count", paramLabel = "N", description = "Exit after this many events.")
     private @Nullable Long maxEventCount;
 
-    @Option(names = "--types", split = ",", paramLabel = "TYPE", description = "Only these event types.")
-    private List<String> types = new ArrayList<>();
-
-    @Option(names = "--agent-ids", split = ",", paramLabel = "ID", description = "Only these agents' calls.")
-    private List<String> agentIds = new ArrayList<>();
-
-    @Option(names = "--queues", split = ",", paramLabel = "QUEUE", description = "Only these queues' calls.")
-    private List<String> queues = new ArrayList<>();
-
-    @Option(
-            names = "--call-ids",
-            split = ",",
-            paramLabel = "ID",
-            description = "Only these calls and their successors.")
-    private List<String> callIds = new ArrayList<>();
-
-    @Option(names = "--interaction-ids", split = ",", paramLabel = "ID", description = "Only these interactions.")
-    private List<String> interactionIds = new ArrayList<>();
+    @Mixin
+    private FilterOptions filterOptions;
 
     @Mixin
     private ConnectionOptions connection;
@@ -129,7 +112,7 @@ public final class TailCommand implements Runnable {
     }
 
     private ConsumerBuilder prepareConsumer(CallswitchClient client) {
-        var filter = new Filter(types, agentIds, queues, callIds, interactionIds);
+        Filter filter = filterOptions.createFilter();
         ConsumerBuilder builder;
         if (subscriptionName == null) {
             // A consumer retries forever, so this request is what reports an unreachable cluster.
