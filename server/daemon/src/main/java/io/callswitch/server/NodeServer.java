@@ -287,6 +287,10 @@ final class NodeServer implements AutoCloseable {
                 "shard_threads",
                 "Threads that run the shards, or 0 while the core thread does.",
                 core::getChildThreadCount);
+        metrics.registerGauge(
+                "round_interval_seconds",
+                "The interval of the rounds while the node is busy.",
+                () -> core.getRoundIntervalMicros() / 1e6);
         metrics.registerGauge("http_max_connections", "The limit on client connections.", () -> maxConnections);
         metrics.register(Metrics.Type.COUNTER, "scheduler_cycles", "Event loop cycles.", List.of("thread"), samples -> {
             samples.add((double) core.getCycleCount(), core.getName());

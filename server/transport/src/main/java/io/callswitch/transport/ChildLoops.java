@@ -17,7 +17,7 @@ import java.util.stream.LongStream;
  * so the loops use as few threads as their load needs, and the parent's own while that has time. See journal/decisions/shard-loops.md.
  */
 final class ChildLoops implements AutoCloseable {
-    private static final long SAMPLE_INTERVAL_MICROS = 50_000;
+    private static final long SAMPLE_INTERVAL_MICROS = 100_000;
     /** Reading pauses while a loop has not finished the input of a round that is this old. */
     private static final long MAX_INPUT_AGE_MICROS = 50_000;
     /** The sockets also carry the trunks' heartbeats, which the other loops need. */
@@ -29,7 +29,7 @@ final class ChildLoops implements AutoCloseable {
     private final List<ChildLoop> loops = new ArrayList<>();
     private final List<ExecutorService> threads = new ArrayList<>();
     private final AtomicLongArray busyNanosByLoop;
-    private final ThreadCountPolicy policy;
+    private final LoadPolicy policy;
     private final long[] reportedNanosByLoop;
     private volatile int threadCount;
 
@@ -51,7 +51,7 @@ final class ChildLoops implements AutoCloseable {
         this.parent = parent;
         this.busyNanosByLoop = new AtomicLongArray(loopCount);
         this.reportedNanosByLoop = new long[loopCount];
-        this.policy = new ThreadCountPolicy(loopCount);
+        this.policy = new LoadPolicy(loopCount);
         this.threadCount = loopCount;
         this.sampleMicros = parent.getMonotonicMicros();
         for (int index = 0; index < loopCount; index++) {
@@ -73,7 +73,7 @@ final class ChildLoops implements AutoCloseable {
     void runOnSelectedThread(int loopIndex, Runnable cycle) {
         boolean onParent = parent.getEventLoop().inEventLoop();
         if (onParent) {
-            updateThreadCount();
+            sampleLoad();
         }
         int count = threadCount;
         if (count > 0) {
@@ -158,7 +158,7 @@ final class ChildLoops implements AutoCloseable {
         return true;
     }
 
-    private void updateThreadCount() {
+    private void sampleLoad() {
         long nowMicros = parent.getMonotonicMicros();
         long elapsedMicros = nowMicros - sampleMicros;
         if (elapsedMicros < SAMPLE_INTERVAL_MICROS) {
@@ -167,10 +167,13 @@ final class ChildLoops implements AutoCloseable {
         long parentMicros = parent.getOwnBusyMicros() - inlineNanos / 1000;
         long loopMicros =
                 IntStream.range(0, loops.size()).mapToLong(busyNanosByLoop::get).sum() / 1000;
-        threadCount = policy.selectThreadCount(
-                nowMicros,
-                (double) (parentMicros - sampledParentMicros) / elapsedMicros,
-                (double) (loopMicros - sampledLoopMicros) / elapsedMicros);
+        policy.addSample(
+                new LoadPolicy.Load(
+                        (double) (parentMicros - sampledParentMicros) / elapsedMicros,
+                        (double) (loopMicros - sampledLoopMicros) / elapsedMicros),
+                elapsedMicros);
+        threadCount = policy.getThreadCount();
+        parent.getRoundClock().setLoadFactor(policy.getIntervalFactor());
         sampleMicros = nowMicros;
         sampledParentMicros = parentMicros;
         sampledLoopMicros = loopMicros;

@@ -198,7 +198,9 @@ public final class RoundBarrier {
             if (startsSync) {
                 // The leader and one follower are a majority. If that follower fails, the next round commits the lock.
                 separateSyncRequested = false;
-                boolean awaits = hasRequests && announcedRoundTime != 0;
+                // A distant peer's latest marker is from an earlier round, and its release would come after the
+                // timeout.
+                boolean awaits = hasRequests && announcedRoundTime != 0 && announcedRoundTime >= pacer.getRoundTime();
                 awaitsRelease |= awaits;
                 sender.accept(new RoundMarker(
                         pacer.getRoundTime(),

@@ -10,13 +10,17 @@ public final class RoundClock {
     /** How far two clocks may drift apart between two samples. */
     private static final long MAX_DRIFT_MICROS = 50;
 
+    /** Each node sends the feed's leader a message in every round, so the rounds of a larger cluster are longer. */
+    private static final int MAX_NODE_COUNT_AT_MIN_INTERVAL = 36;
+
     private final LongSupplier monotonicClock;
     private final LongSupplier wallClock;
     private final RoundIntervals intervals;
     private long minOffsetMicros = Long.MIN_VALUE / 2;
     private long maxOffsetMicros = Long.MAX_VALUE / 2;
     private volatile long offsetMicros;
-    private volatile boolean distant;
+    private volatile int loadFactor = 1;
+    private volatile int sizeFactor = 1;
 
     public RoundClock(LongSupplier monotonicClock, LongSupplier wallClock, RoundIntervals intervals) {
         this.intervals = intervals;
@@ -32,17 +36,17 @@ public final class RoundClock {
         return wallClock.getAsLong() + offsetMicros;
     }
 
-    long getIntervalMicros() {
-        return distant ? intervals.distantMicros() : intervals.nearMicros();
+    public long getIntervalMicros() {
+        return Math.min(intervals.minMicros() * Math.max(loadFactor, sizeFactor), intervals.maxMicros());
     }
 
-    public boolean isDistant() {
-        return distant;
+    /** Sets the least interval that the load allows, as a multiple of the shortest. */
+    void setLoadFactor(int factor) {
+        loadFactor = factor;
     }
 
-    /** Selects one of the {@link RoundIntervals}. */
-    public void setDistant(boolean distant) {
-        this.distant = distant;
+    public void setNodeCount(int nodeCount) {
+        sizeFactor = Integer.highestOneBit(2 * Math.ceilDiv(nodeCount, MAX_NODE_COUNT_AT_MIN_INTERVAL) - 1);
     }
 
     /** Records that the reference's clock showed {@code referenceMicros} at some instant of the last {@code roundTripMicros}. */

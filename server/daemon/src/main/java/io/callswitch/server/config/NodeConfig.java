@@ -238,7 +238,7 @@ public record NodeConfig(
         }
     }
 
-    /** The most threads for a gateway's clients and for a switch node's shards, and the interval of a busy node's rounds, which adapts to the network if it is null. */
+    /** The most threads for a gateway's clients and for a switch node's shards, and the interval of a busy node's rounds, which follows the load if it is null. */
     public record Threads(
             int deliveryCount, int shardLoopCount, @Nullable Duration roundInterval) {
         public Threads {

@@ -219,7 +219,7 @@ final class PeerConnection extends ByteToMessageDecoder {
         switch (frame.getBodyCase()) {
             case ECHO_REQUEST ->
                 sendControlFrame(ControlFrame.newBuilder()
-                        .setEchoReply(alignment.answerRequest(getPeerId(), frame.getEchoRequest()))
+                        .setEchoReply(alignment.answerRequest(frame.getEchoRequest()))
                         .build());
             case ECHO_REPLY -> alignment.handleReply(getPeerId(), frame.getEchoReply());
             case BODY_NOT_SET -> {}
