@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A {@link Worker} whose tasks run on the event loop's thread, between cycles, which saves two wake-ups for each. A
- * standby thread keeps a slow task from delaying anything else: it runs the tasks while they are slow on average, and
+ * standby thread keeps a slow task from delaying anything else: it runs the tasks while they are slow on average or several child loops wait for this one, and
  * it runs the event loop while the loop's own thread is blocked in one.
  */
 final class InlineWorker implements Worker, AutoCloseable {
@@ -70,7 +70,7 @@ final class InlineWorker implements Worker, AutoCloseable {
     void startTask() {
         taskRunning = true;
         Supplier<Runnable> task = tasks.remove();
-        if (meanNanos > MAX_INLINE_MEAN_NANOS) {
+        if (meanNanos > MAX_INLINE_MEAN_NANOS || scheduler.getChildThreadCount() > 1) {
             standbyTask.set(task);
             LockSupport.unpark(standby);
         } else {
