@@ -68,7 +68,7 @@ record RoleActivity(
 
     @Override
     public long getTrunkDelayMicros() {
-        return shards == null ? 0 : shards.getTrunkDelayMicros();
+        return shards == null ? 0 : shards.getDelayMicros();
     }
 
     @Override

@@ -44,6 +44,7 @@ public final class ShardHost implements StateMachine.Factory {
 
     private final Replication replication;
     private final DiskBudget diskBudget;
+    private final long tickMicros;
     private final LoopNetworks networks;
     private final List<Loop> loops = new ArrayList<>();
     private final Int2ObjectMap<ShardProxy> proxies = new Int2ObjectLinkedOpenHashMap<>();
@@ -60,6 +61,7 @@ public final class ShardHost implements StateMachine.Factory {
             ShardSettings settings) {
         this.replication = replication;
         this.diskBudget = diskBudget;
+        this.tickMicros = settings.tickMicros();
         this.networks = new LoopNetworks(environment);
         List<Scheduler> schedulers = environment.scheduler().createChildLoops("shards");
         networks.registerSplitter(
@@ -128,9 +130,14 @@ public final class ShardHost implements StateMachine.Factory {
         return proxies.values().stream().anyMatch(ShardProxy::isRecovering);
     }
 
-    /** Returns the delay that all trunks observe at this node's slowest loop. */
-    public long getTrunkDelayMicros() {
-        return findMaximum(shards -> shards.getFigures().trunkDelayMicros());
+    /** Returns the delay that all trunks observe at this node's slowest loop, or for how long a loop has not answered. */
+    public long getDelayMicros() {
+        return loops.stream()
+                .mapToLong(loop -> Math.max(
+                        loop.shards().getFigures().trunkDelayMicros(),
+                        loop.link().getDelayTicks() * tickMicros))
+                .max()
+                .orElseThrow();
     }
 
     /** Only a simulation, which has one real thread, may use the result. */
@@ -150,7 +157,10 @@ public final class ShardHost implements StateMachine.Factory {
 
     private void postChanges() {
         networks.updatePeers();
-        loops.forEach(loop -> loop.cluster().postChanges());
+        for (Loop loop : loops) {
+            loop.link().checkDelay();
+            loop.cluster().postChanges();
+        }
         proxies.values().forEach(ShardProxy::postStatus);
     }
 

@@ -135,7 +135,7 @@ final class TestFeed {
     }
 
     /** The feed group exists only so that owners learn its leader. */
-    static final class EmptyStateMachine implements StateMachine {
+    static class EmptyStateMachine implements StateMachine {
         @Override
         public void applyEntry(long index, long term, ByteString payload) {}
 

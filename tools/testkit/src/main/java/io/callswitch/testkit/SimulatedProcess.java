@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.random.RandomGenerator;
 
 /** One run of a program on a machine, from its start until it stops. */
 public final class SimulatedProcess {
@@ -15,6 +16,7 @@ public final class SimulatedProcess {
     private final SimulatedMachine machine;
     private final long monotonicOriginMicros;
     private final List<SimulatedScheduler> schedulers = new ArrayList<>();
+    private final List<SimulatedScheduler> childLoops = new ArrayList<>();
     private final List<SimulatedWorker> workers = new ArrayList<>();
     private final SimulatedMetrics metrics = new SimulatedMetrics();
     private final Endpoint endpoint;
@@ -47,6 +49,18 @@ public final class SimulatedProcess {
         var scheduler = new SimulatedScheduler(simulation, this);
         schedulers.add(scheduler);
         return scheduler;
+    }
+
+    /** Pauses one of the threads of {@link Scheduler#createChildLoops}, which must exist, and returns the task that resumes it. */
+    public Runnable pauseChildLoop(RandomGenerator random) {
+        SimulatedScheduler loop = childLoops.get(random.nextInt(childLoops.size()));
+        loop.setPaused(true);
+        return () -> loop.setPaused(false);
+    }
+
+    Scheduler createChildLoop() {
+        childLoops.add((SimulatedScheduler) createScheduler());
+        return childLoops.getLast();
     }
 
     public boolean isStopped() {

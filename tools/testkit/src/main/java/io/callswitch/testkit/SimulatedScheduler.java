@@ -29,6 +29,7 @@ final class SimulatedScheduler implements Scheduler {
     private boolean cycleScheduledOrRunning;
     private long busyUntilMicros;
     private long roundMicros;
+    private boolean paused;
     private boolean endingRound;
     private boolean runningParts;
 
@@ -141,7 +142,7 @@ final class SimulatedScheduler implements Scheduler {
     /** Draws the count for each process, so that it differs between nodes and between restarts. */
     @Override
     public List<Scheduler> createChildLoops(String name) {
-        return Stream.generate(process::createScheduler)
+        return Stream.generate(process::createChildLoop)
                 .limit(random.nextInt(1, MAX_CHILD_LOOP_COUNT + 1))
                 .toList();
     }
@@ -153,6 +154,15 @@ final class SimulatedScheduler implements Scheduler {
 
     void setFlushTask(Runnable task) {
         flushTask = task;
+    }
+
+    void setPaused(boolean newPaused) {
+        paused = newPaused;
+        requestCycle();
+    }
+
+    private boolean isRunnable() {
+        return !paused && process.isRunnable();
     }
 
     int getReadyTaskCount() {
@@ -171,7 +181,7 @@ final class SimulatedScheduler implements Scheduler {
     }
 
     void requestCycle() {
-        if (!cycleScheduledOrRunning && process.isRunnable()) {
+        if (!cycleScheduledOrRunning && isRunnable()) {
             cycleScheduledOrRunning = true;
             simulation.schedule(busyUntilMicros - simulation.getNowMicros(), cycleTask);
         }
@@ -179,10 +189,10 @@ final class SimulatedScheduler implements Scheduler {
 
     private void runCycle() {
         try {
-            for (int taskCount = readyTasks.size(); taskCount > 0 && process.isRunnable(); taskCount--) {
+            for (int taskCount = readyTasks.size(); taskCount > 0 && isRunnable(); taskCount--) {
                 readyTasks.remove().run();
             }
-            while (!cycleEndTasks.isEmpty() && process.isRunnable()) {
+            while (!cycleEndTasks.isEmpty() && isRunnable()) {
                 cycleEndTasks.remove().run();
             }
         } catch (RuntimeException | PowerLossError cause) {
@@ -190,7 +200,7 @@ final class SimulatedScheduler implements Scheduler {
         }
         busyUntilMicros = simulation.getNowMicros() + CYCLE_DURATION.drawMicros(random);
         cycleScheduledOrRunning = false;
-        if (process.isRunnable()) {
+        if (isRunnable()) {
             flushTask.run();
         }
         if (!readyTasks.isEmpty()) {

@@ -14,6 +14,8 @@ public final class LoopLink {
     private final Mailbox toCore;
     private final PendingBytes unappliedBytes = new PendingBytes();
 
+    private int unansweredTickCount;
+
     public LoopLink(Scheduler core, Scheduler loop) {
         this.loop = loop;
         this.toLoop = new Mailbox(core, loop);
@@ -37,6 +39,18 @@ public final class LoopLink {
     /** Returns a callback for the core thread that runs {@code callback} on the loop. */
     public <T> Consumer<T> callOnLoop(Consumer<T> callback) {
         return value -> postToLoop(() -> callback.accept(value));
+    }
+
+    /** Runs once a tick, on the core thread. */
+    public void checkDelay() {
+        if (unansweredTickCount++ == 0) {
+            postToLoop(() -> postToCore(() -> unansweredTickCount = 0));
+        }
+    }
+
+    /** Returns for how many whole ticks the loop has not answered. A pause of the whole process counts as one. */
+    public int getDelayTicks() {
+        return Math.max(0, unansweredTickCount - 1);
     }
 
     boolean isOpenLoopTask(Runnable task) {

@@ -27,6 +27,8 @@ public final class ShardProxy implements StateMachine {
     /** A follower applies no more while this much waits for its loop. */
     private static final long MAX_UNAPPLIED_BYTES = 2 << 20;
 
+    private static final int STALL_TICKS = 5;
+
     private final LoopLink link;
     private final ReplicatedLog log;
     private final GroupRecovery recovery;
@@ -161,11 +163,15 @@ public final class ShardProxy implements StateMachine {
         link.postToLoop(loopLog::endLeadership);
     }
 
-    /** The loop posts {@code callback} after its last proposal. */
+    /** The loop posts {@code callback} after its last proposal. One that has stalled must not keep the shard from moving. */
     @Override
     public void stopProposals(Runnable callback) {
         pauseIfRefused();
-        link.postToLoop(() -> link.postToCore(callback));
+        if (link.getDelayTicks() >= STALL_TICKS) {
+            callback.run();
+        } else {
+            link.postToLoop(() -> link.postToCore(callback));
+        }
     }
 
     @Override

@@ -1,5 +1,6 @@
 package io.callswitch.simulation.fault;
 
+import io.callswitch.protocol.proto.Role;
 import io.callswitch.simulation.client.ClientNetwork;
 import io.callswitch.simulation.client.SimulatedPhones;
 import io.callswitch.simulation.cluster.SimulatedCluster;
@@ -158,6 +159,7 @@ public final class FaultInjector {
             case POWER_LOSS_DURING_WRITE -> disks.cutPowerDuringWrite(node);
             case CLUSTER_POWER_LOSS -> processes.cutAllPower();
             case PAUSE -> processes.pauseNode(node);
+            case PAUSED_SHARD_LOOP -> processes.pauseShardLoop(cluster.pickRandom(cluster.getNodes(Role.SWITCH)));
             case CLOCK_JUMP -> processes.jumpClock(node);
             case TRUNK_RESTART -> restartTrunk();
             case TRUNK_CUT -> network.cutTrunk();

@@ -20,6 +20,7 @@ public enum FaultType {
     POWER_LOSS_DURING_WRITE,
     CLUSTER_POWER_LOSS,
     PAUSE,
+    PAUSED_SHARD_LOOP,
     CLOCK_JUMP,
     TRUNK_RESTART,
     TRUNK_CUT,

@@ -84,6 +84,15 @@ final class ProcessFaults {
         faults.addFault("pause of " + node, node.getMachine()::resume);
     }
 
+    /** The node's logs, elections and heartbeats continue, so the loop later acts on leaderships that have ended. */
+    void pauseShardLoop(SimulatedNode node) {
+        if (node.findNode() != null) {
+            faults.addFault(
+                    "pause of a shard loop of " + node,
+                    node.getMachine().getProcess().pauseChildLoop(cluster.getRandom()));
+        }
+    }
+
     void jumpClock(SimulatedNode node) {
         long maxErrorMicros = cluster.getRandom().nextBoolean() ? SECOND_MICROS : MAX_CLOCK_ERROR_MICROS;
         long errorMicros = cluster.getRandom().nextLong(-maxErrorMicros, maxErrorMicros);
