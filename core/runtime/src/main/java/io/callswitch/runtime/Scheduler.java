@@ -103,6 +103,17 @@ public interface Scheduler {
         return List.of(this);
     }
 
+    /** Returns how many other threads now run this one's child loops. */
+    default int getChildThreadCount() {
+        return 0;
+    }
+
+    /** Runs {@code work} on any child loop, and then {@code callback} on this thread. A round waits for both, and for what the callback gives the loops. */
+    default void runOnChildLoop(Runnable work, Runnable callback) {
+        work.run();
+        execute(callback);
+    }
+
     /** Creates a thread for blocking or long work, whose callbacks run on this scheduler. */
     Worker createWorker(String name);
 

@@ -35,6 +35,7 @@ final class ChildLoops implements AutoCloseable {
 
     // These belong to the parent's thread.
     private final Deque<Input> unfinishedInputs = new ArrayDeque<>();
+    private int nextLoopIndex;
     private long lastReadMicros;
     private long inlineNanos;
     private long sampleMicros;
@@ -62,6 +63,11 @@ final class ChildLoops implements AutoCloseable {
 
     List<Scheduler> getLoops() {
         return List.copyOf(loops);
+    }
+
+    Scheduler selectNextLoop() {
+        nextLoopIndex = (nextLoopIndex + 1) % loops.size();
+        return loops.get(nextLoopIndex);
     }
 
     /** Returns the number of threads that run the loops, or 0 if the parent's does. */

@@ -10,6 +10,7 @@ import java.security.SecureRandom;
 import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -58,6 +59,7 @@ public final class EventLoopScheduler implements Scheduler, AutoCloseable {
     private volatile long cycleCount;
     private Release pendingRelease = Release.NONE;
     private long releaseDeadlineMicros;
+    private boolean hasLateInput;
 
     /** The output that waits for the child loops. */
     private enum Release {
@@ -296,10 +298,22 @@ public final class EventLoopScheduler implements Scheduler, AutoCloseable {
         childLoopCount = count;
     }
 
-    /** Returns the number of threads that now run the child loops, or 0 if this one does. */
+    @Override
     public int getChildThreadCount() {
         ChildLoops loops = childLoops;
         return loops == null ? 0 : loops.getThreadCount();
+    }
+
+    /** {@inheritDoc} The loops must exist. */
+    @Override
+    public void runOnChildLoop(Runnable work, Runnable callback) {
+        Objects.requireNonNull(childLoops).selectNextLoop().execute(() -> {
+            work.run();
+            executeInline(() -> {
+                hasLateInput = true;
+                callback.run();
+            });
+        });
     }
 
     /** {@inheritDoc} Call it once, on this thread. */
@@ -375,6 +389,10 @@ public final class EventLoopScheduler implements Scheduler, AutoCloseable {
         eventLoop.pollSockets(getWaitDeadlineMicros());
         eventLoop.runTasks();
         runAll(cycleEndTasks);
+        if (hasLateInput && pendingRelease != Release.NONE) {
+            Objects.requireNonNull(childLoops).markInput();
+        }
+        hasLateInput = false;
         if (pendingRelease == Release.NONE) {
             if (pacer.tryStartRound()) {
                 readClients();

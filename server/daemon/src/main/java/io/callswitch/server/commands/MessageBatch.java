@@ -2,19 +2,27 @@ package io.callswitch.server.commands;
 
 import io.callswitch.runtime.CycleEndTask;
 import io.callswitch.runtime.Scheduler;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
-import java.util.function.IntConsumer;
+import java.util.Queue;
 import java.util.function.Supplier;
 
 /**
- * Collects the messages that one thread reads from or writes to its command sockets in a cycle. It converts them on several
+ * Collects the messages that one thread reads from or writes to its command sockets in a cycle. It converts them on other
  * threads if there are many, and then passes them on in their order.
  */
 final class MessageBatch {
+    /** Fewer messages cost less than their hand-off to a child loop. */
+    private static final int MIN_MESSAGES_PER_CHILD = 16;
+
     private final Scheduler scheduler;
     private final int microsPerMessage;
     private final CycleEndTask task;
+    /** The parts whose results have not run, oldest first. */
+    private final Queue<Part> parts = new ArrayDeque<>();
+
     private List<Supplier<Runnable>> conversions = new ArrayList<>();
 
     MessageBatch(Scheduler scheduler, int microsPerMessage) {
@@ -32,22 +40,53 @@ final class MessageBatch {
     private void convertMessages() {
         List<Supplier<Runnable>> batch = conversions;
         conversions = new ArrayList<>(batch.size());
-        var results = new Runnable[batch.size()];
-        int partCount = scheduler.countParallelParts((long) results.length * microsPerMessage);
-        IntConsumer convertPart = part -> {
-            for (int index = part * results.length / partCount;
-                    index < (part + 1) * results.length / partCount;
-                    index++) {
-                results[index] = batch.get(index).get();
+        int childCount = Math.min(scheduler.getChildThreadCount(), batch.size() / MIN_MESSAGES_PER_CHILD);
+        if (childCount > 0) {
+            for (Part part : addParts(batch, childCount)) {
+                scheduler.runOnChildLoop(part::convertMessages, part::finish);
             }
-        };
-        if (partCount == 1) {
-            convertPart.accept(0);
-        } else {
-            scheduler.runInParallel(partCount, convertPart);
+            return;
         }
-        for (Runnable result : results) {
-            result.run();
+        List<Part> added = addParts(batch, scheduler.countParallelParts((long) batch.size() * microsPerMessage));
+        if (added.size() == 1) {
+            added.getFirst().convertMessages();
+        } else {
+            scheduler.runInParallel(added.size(), index -> added.get(index).convertMessages());
+        }
+        added.forEach(Part::finish);
+    }
+
+    private List<Part> addParts(List<Supplier<Runnable>> batch, int partCount) {
+        var added = new ArrayList<Part>(partCount);
+        for (int index = 0; index < partCount; index++) {
+            added.add(
+                    new Part(batch.subList(index * batch.size() / partCount, (index + 1) * batch.size() / partCount)));
+        }
+        parts.addAll(added);
+        return added;
+    }
+
+    private final class Part {
+        private final List<Supplier<Runnable>> messages;
+        private final Runnable[] results;
+        private boolean finished;
+
+        Part(List<Supplier<Runnable>> messages) {
+            this.messages = messages;
+            this.results = new Runnable[messages.size()];
+        }
+
+        void convertMessages() {
+            Arrays.setAll(results, index -> messages.get(index).get());
+        }
+
+        void finish() {
+            finished = true;
+            while (!parts.isEmpty() && parts.element().finished) {
+                for (Runnable result : parts.remove().results) {
+                    result.run();
+                }
+            }
         }
     }
 }
