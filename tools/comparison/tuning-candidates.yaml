@@ -49,3 +49,9 @@ tunings:
     server.broker.heartbeat.interval.ms: 200
     server.replica.socket.timeout.ms: 500
     client.request.timeout.ms: 500
+
+  # For --mode sites.
+  kafka-synced-nearest-replica:
+    extends: kafka-synced
+    server.replica.selector.class: org.apache.kafka.common.replica.RackAwareReplicaSelector
+  kafka-synced-three-producers: {extends: kafka-synced, producers: 3}

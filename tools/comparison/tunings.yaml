@@ -60,10 +60,6 @@ tunings:
     extends: kafka-unsynced-high-rate
     topic.flush.messages: 1
 
-  kafka-synced-sites:
-    extends: kafka-synced
-    server.replica.selector.class: org.apache.kafka.common.replica.RackAwareReplicaSelector
-
   kafka-synced-failover:
     extends: kafka-synced
     server.broker.session.timeout.ms: 500
