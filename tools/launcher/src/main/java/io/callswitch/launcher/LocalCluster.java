@@ -88,6 +88,7 @@ public final class LocalCluster implements AutoCloseable {
      * {@code plan} apply.
      */
     public static LocalCluster start(ClusterPlan plan, Path root, Options options) {
+        options.sites().requireNodeInEachSite(plan);
         var directory = new ClusterDirectory(root);
         ClusterFile cluster = directory
                 .findExistingCluster()

@@ -19,6 +19,9 @@ public final class SiteNetwork implements AutoCloseable {
         public static final Layout NONE = new Layout(List.of(), List.of());
 
         public Layout {
+            if (names.stream().distinct().count() < names.size()) {
+                throw new LaunchException("The sites " + names + " repeat a name.");
+            }
             for (SiteDistance distance : distances) {
                 if (!names.containsAll(distance.sites())) {
                     throw new LaunchException(
@@ -29,6 +32,14 @@ public final class SiteNetwork implements AutoCloseable {
                                 .count()
                         > 1) {
                     throw new LaunchException("Two links join " + distance.sites() + ".");
+                }
+            }
+        }
+
+        void requireNodeInEachSite(ClusterPlan plan) {
+            for (String name : names) {
+                if (plan.nodes().stream().noneMatch(node -> node.site().equals(name))) {
+                    throw new LaunchException("The site " + name + " would have no node. Add nodes, or remove a site.");
                 }
             }
         }

@@ -80,6 +80,16 @@ class SiteNetworkTest {
         }
     }
 
+    @Test
+    void refusesRepeatedSiteAndSiteWithoutNodes() {
+        assertThatThrownBy(() -> new SiteNetwork.Layout(List.of("a", "a"), List.of()))
+                .hasMessageContaining("repeat a name");
+        ClusterPlan plan =
+                ClusterPlan.createLocal(1, 1, 7400, network.getLayout().names());
+        assertThatThrownBy(() -> network.getLayout().requireNodeInEachSite(plan))
+                .hasMessageContaining("west would have no node");
+    }
+
     private static Duration timeTransfer(Socket sender, Socket receiver, int byteCount) throws IOException {
         long startNanos = System.nanoTime();
         sender.getOutputStream().write(new byte[byteCount]);
