@@ -52,6 +52,10 @@ tunings:
 
   # For --mode sites.
   kafka-synced-nearest-replica:
-    extends: kafka-synced
+    extends: kafka-synced-sites
     server.replica.selector.class: org.apache.kafka.common.replica.RackAwareReplicaSelector
-  kafka-synced-three-producers: {extends: kafka-synced, producers: 3}
+  kafka-synced-large-batches:
+    extends: kafka-synced
+    producer.batch.size: 8000000
+    producer.max.request.size: 8388608
+    topic.max.message.bytes: 8388608

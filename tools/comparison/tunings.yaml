@@ -60,6 +60,11 @@ tunings:
     extends: kafka-unsynced-high-rate
     topic.flush.messages: 1
 
+  # One producer cannot carry the largest site's events, since it sends one batch for each round trip and commit.
+  kafka-synced-sites:
+    extends: kafka-synced
+    producers: 3
+
   kafka-synced-failover:
     extends: kafka-synced
     server.broker.session.timeout.ms: 500

@@ -29,7 +29,7 @@ enum Mode {
                         "nats-unacknowledged");
             case FAILOVER ->
                 List.of(CallswitchSystem.NAME, "kafka-synced", "kafka-synced-failover", "nats-unsynced-failover");
-            case SITES -> List.of(CallswitchSystem.NAME, "kafka-synced");
+            case SITES -> List.of(CallswitchSystem.NAME, "kafka-synced-sites");
         };
     }
 }

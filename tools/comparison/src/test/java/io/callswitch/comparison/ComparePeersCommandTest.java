@@ -52,7 +52,7 @@ class ComparePeersCommandTest {
     void delaysKafkaByTheDistancesBetweenSites() {
         // A consumer in the west is 22.5 ms from the leader, and the leader waits 22.5 ms or more for that site's
         // replica.
-        assertThat(measureSystems("kafka-synced", "--mode=sites")
+        assertThat(measureSystems("kafka-synced-sites", "--mode=sites")
                         .getFirst()
                         .latencyMs()
                         .p50())
