@@ -129,6 +129,8 @@ the code of its time; [the manual](../README.md#documentation) describes today's
 [generator-cache-misses](decisions/generator-cache-misses.md),
 [benchmark-runner](decisions/benchmark-runner.md),
 [gray-faults-in-bench](decisions/gray-faults-in-bench.md),
+[sites-on-one-machine](decisions/sites-on-one-machine.md),
+[three-sites-baseline](decisions/three-sites-baseline.md),
 [local-partitions](decisions/local-partitions.md),
 [test-duration](decisions/test-duration.md),
 [design-review](decisions/design-review.md),
