@@ -64,6 +64,10 @@ final class BillRules {
         return holds;
     }
 
+    boolean hasHangupSignal() {
+        return hangupSignalMicros != 0;
+    }
+
     boolean isEstimated() {
         return estimated;
     }

@@ -42,6 +42,9 @@ final class CorrectionRules {
             addHangup(call, hangup, releasedByPeer);
         }
         call.previousHangup = hangup;
+        if (!hangup.data().reason().equals("peer_hangup")) {
+            call.hasEstimatedCause = hangup.data().estimated();
+        }
     }
 
     /** Returns the lineage of the hangup that {@code correction} replaces, or null if that is unknown. */
@@ -127,11 +130,12 @@ final class CorrectionRules {
         leg.endsInJoinOrSplit = leg.aloneAtMicros == hangup.getTimeMicros();
         leg.releasingPeer = releasedByPeer && leg.peers.size() == 1 ? leg.peers.getFirst() : null;
         // A delayed hangup ends its peers at a later join, split or departure, which no record changes.
+        long endMicros = Event.toMicros(hangup.data().endedAt());
+        long previousMicros =
+                previous == null ? endMicros : Event.toMicros(previous.data().endedAt());
         boolean endsAtLaterAction = hangup.data().reason().equals("peer_hangup")
-                && previous != null
-                && (Event.toMicros(previous.data().endedAt()) < leg.aloneAtMicros
-                        || (!previous.data().estimated()
-                                && Event.toMicros(hangup.data().endedAt()) == leg.aloneAtMicros));
+                && (previousMicros < leg.aloneAtMicros
+                        || (!call.hasEstimatedCause && (endMicros == leg.aloneAtMicros || endMicros > previousMicros)));
         leg.mayBeFinal =
                 endsAtLaterAction || !call.complete || hangup.data().reason().equals("data_loss");
         while (legs.size() > maxLegCount) {

@@ -51,7 +51,13 @@ final class EstimatedLeg {
                 && phone != null
                 && !phone.unused()
                 && bill != null
-                && !bill.mayHaveInexactHolds();
+                && !bill.mayHaveInexactHolds()
+                && peers.stream().noneMatch(peer -> peer.isCorrectedToEndBefore(aloneAtMicros));
+    }
+
+    /** Such a hangup ends its peers at the later join, split or departure, so their estimates are final. */
+    private boolean isCorrectedToEndBefore(long timeMicros) {
+        return correction != null && Event.toMicros(correction.data().endedAt()) < timeMicros;
     }
 
     /** Passes each field of the correction that is wrong to {@code onError}, with its expected value. */

@@ -90,6 +90,10 @@ final class LegModel {
     void finishLeg(@Nullable PhoneRecord phone) {
         long confirmedSequence = signals.getLastConfirmedSequence();
         for (Observation.Signal signal : signals.listPendingSignals(Long.MAX_VALUE)) {
+            // Nothing that a phone does after its own hangup counts.
+            if (bill.hasHangupSignal() || signal.type().equals("hangup")) {
+                break;
+            }
             bill.addSkippedSignal(signal, /* confirmed= */ signal.signalSequence() <= confirmedSequence);
             bill.addUnappliedSignal(signal);
         }

@@ -1,6 +1,7 @@
 package io.callswitch.checker;
 
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -51,6 +52,16 @@ class DelayedSignalRulesTest extends TimelineFixture {
         addEvent("leg.answered {'leg_id':'f','time':@6,'data':{}}");
         addRelease(billedSecond, 0);
         assertVerdict(valid, Rule.BILL_MISMATCH);
+    }
+
+    @Test
+    void ignoresAnswerAfterPhonesOwnHangup() {
+        confirmSignal(1, "hangup", 2, "");
+        checker.recordSignal("f", 2, "answer", toMicros(3), "", 1);
+        addEvent("leg.answered {'leg_id':'f','time':@6,'data':{}}");
+        addEvent(
+                "leg.hangup {'leg_id':'f','signal_sequence':1,'time':@8,'data':{'occurred_at':@2,'answered_at':@6,'ended_at':@2}}");
+        assertViolatedRules();
     }
 
     /** The phone holds from second 2 to 5, which arrives at 8 and 9, and again from 18 to its end at 20. */
