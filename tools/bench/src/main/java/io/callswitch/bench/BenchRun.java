@@ -188,8 +188,8 @@ final class BenchRun implements AutoCloseable {
                 metrics.getTotalsByNodeId(),
                 metrics.getTotalsByRole(),
                 siteLinkUsage,
-                endTimes.processSeconds() - startTimes.processSeconds(),
-                endTimes.getStealFractionSince(startTimes));
+                startTimes,
+                endTimes);
     }
 
     private Verdict finishHistory() {

@@ -4,6 +4,7 @@ import io.callswitch.bench.cluster.NodeUsage;
 import io.callswitch.bench.cluster.SiteLinkMonitor;
 import io.callswitch.bench.consumers.DeliveryStatistics;
 import io.callswitch.bench.consumers.FeedCounts;
+import io.callswitch.bench.measurement.CpuTimes;
 import io.callswitch.bench.measurement.Latency;
 import io.callswitch.bench.report.BenchResult.GroupResult;
 import io.callswitch.bench.report.BenchResult.NodeResult;
@@ -36,6 +37,7 @@ public record Measurements(
         List<Second> timeline) {
 
     private static final double MAX_SCHEDULING_P99_MS = 20;
+    private static final double MAX_BUSY_FRACTION = 0.9;
     private static final double MAX_STEAL_FRACTION = 0.2;
 
     /** The counters over the measured interval. */
@@ -46,8 +48,8 @@ public record Measurements(
             Map<String, NodeUsage> usageByNodeId,
             Map<String, NodeUsage> usageByRole,
             List<SiteLinkMonitor.Usage> siteLinks,
-            double generatorCpuSeconds,
-            double stealFraction) {}
+            CpuTimes startTimes,
+            CpuTimes endTimes) {}
 
     public BenchResult createResult(
             String workloadName,
@@ -77,6 +79,7 @@ public record Measurements(
             errors.add(actions.getFailureCount() + " actions failed, such as "
                     + String.join("; ", actions.getFailureExamples()));
         }
+        Map.Entry<String, Double> busiestThread = interval.endTimes().findBusiestThreadSince(interval.startTimes());
         FeedCounts start = interval.startCounts();
         FeedCounts end = interval.endCounts();
         long eventCount = end.eventCount() - start.eventCount();
@@ -113,7 +116,8 @@ public record Measurements(
                         nodes.stream().mapToDouble(NodeResult::cpuCores).sum()),
                 roundToThousandths(
                         nodes.stream().mapToDouble(NodeResult::rssMib).sum()),
-                toRate(interval.generatorCpuSeconds()),
+                toRate(interval.endTimes().processSeconds()
+                        - interval.startTimes().processSeconds()),
                 roundToThousandths((double) (end.eventBytes() - start.eventBytes()) / Math.max(1, eventCount)),
                 usage.getElectionCount(),
                 usage.getHandoffCount(),
@@ -133,7 +137,11 @@ public record Measurements(
                 listPromises(verdict),
                 verdict.examples().stream().map(Object::toString).toList(),
                 errors,
-                listDoubts(histograms.getLatency(LatencyHistograms.SCHEDULING).p99(), interval.stealFraction()),
+                listDoubts(
+                        histograms.getLatency(LatencyHistograms.SCHEDULING).p99(),
+                        interval.endTimes().getStealFractionSince(interval.startTimes()),
+                        busiestThread.getKey(),
+                        toRate(busiestThread.getValue())),
                 timeline,
                 plan.partition().count() == 1
                         ? null
@@ -142,7 +150,8 @@ public record Measurements(
     }
 
     /** Returns the reasons why the figures may describe the generator or its host, and not the cluster. */
-    static List<String> listDoubts(double schedulingP99Ms, double stealFraction) {
+    static List<String> listDoubts(
+            double schedulingP99Ms, double stealFraction, String busiestThreadName, double busyFraction) {
         List<String> doubts = new ArrayList<>();
         if (schedulingP99Ms > MAX_SCHEDULING_P99_MS) {
             doubts.add(String.format(Locale.ROOT, "The generator was %.0f ms late at p99.", schedulingP99Ms));
@@ -150,6 +159,11 @@ public record Measurements(
         if (stealFraction > MAX_STEAL_FRACTION) {
             doubts.add(String.format(
                     Locale.ROOT, "The host withheld %.0f%% of the generator's machine.", 100 * stealFraction));
+        }
+        // A late consumer thread adds to the latency, but not to the scheduling delay.
+        if (busyFraction > MAX_BUSY_FRACTION) {
+            doubts.add(String.format(
+                    Locale.ROOT, "The generator's thread %s was %.0f%% busy.", busiestThreadName, 100 * busyFraction));
         }
         return doubts;
     }

@@ -21,9 +21,11 @@ class MeasurementsTest {
 
     @Test
     void doubtsALateGeneratorAndAStolenMachine() {
-        assertThat(Measurements.listDoubts(20, 0.2)).isEmpty();
-        assertThat(Measurements.listDoubts(21, 0.31))
+        assertThat(Measurements.listDoubts(20, 0.2, "consumers-1", 0.9)).isEmpty();
+        assertThat(Measurements.listDoubts(21, 0.31, "consumers-1", 0.97))
                 .containsExactly(
-                        "The generator was 21 ms late at p99.", "The host withheld 31% of the generator's machine.");
+                        "The generator was 21 ms late at p99.",
+                        "The host withheld 31% of the generator's machine.",
+                        "The generator's thread consumers-1 was 97% busy.");
     }
 }
