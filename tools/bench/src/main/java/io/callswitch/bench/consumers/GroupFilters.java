@@ -16,6 +16,9 @@ import java.util.stream.Stream;
 
 /** Divides queues, agents or event types among a group's consumers. */
 final class GroupFilters {
+    /** Release 0.3.0 refuses a filter with {@code bill.corrected}, and a workload must be the same for every release. */
+    private static final Set<EventType> EXCLUDED_TYPES = Set.of(EventType.UNKNOWN, EventType.BILL_CORRECTED);
+
     private GroupFilters() {}
 
     /** Returns one filter for each consumer of {@code group}. */
@@ -35,7 +38,7 @@ final class GroupFilters {
                 divideValues(
                         group,
                         Arrays.stream(EventType.values())
-                                .filter(type -> type != EventType.UNKNOWN)
+                                .filter(type -> !EXCLUDED_TYPES.contains(type))
                                 .map(EventType::getName)
                                 .toList(),
                         Filter.ALL::withTypes);
