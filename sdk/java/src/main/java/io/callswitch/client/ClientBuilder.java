@@ -16,6 +16,7 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.UncheckedIOException;
+import java.net.ProxySelector;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -44,6 +45,7 @@ public final class ClientBuilder {
     private @Nullable IntSupplier nodeSelector;
     private @Nullable Boolean ownerRouting;
     private @Nullable SslContext sslContext;
+    private @Nullable ProxySelector proxySelector = ProxySelector.getDefault();
 
     ClientBuilder() {}
 
@@ -140,6 +142,12 @@ public final class ClientBuilder {
         return this;
     }
 
+    /** Selects the HTTP proxy of each URL, or none if it is null. The default is the JVM's selector, which reads {@code https.proxyHost} and the like. */
+    public ClientBuilder proxySelector(@Nullable ProxySelector selector) {
+        proxySelector = selector;
+        return this;
+    }
+
     /** Uses {@code context} for https URLs. Host names are always verified. */
     public ClientBuilder sslContext(SSLContext context) {
         sslContext = new JdkSslContext(
@@ -162,9 +170,9 @@ public final class ClientBuilder {
             throw new IllegalArgumentException("gatewayUrls or nodeUrls must have at least one URL");
         }
         List<Endpoint> nodes = (nodeUrls.isEmpty() ? gatewayUrls : nodeUrls)
-                .stream().map(Endpoint::new).toList();
+                .stream().map(url -> new Endpoint(url, proxySelector)).toList();
         List<Endpoint> gateways = (gatewayUrls.isEmpty() ? nodeUrls : gatewayUrls)
-                .stream().map(Endpoint::new).toList();
+                .stream().map(url -> new Endpoint(url, proxySelector)).toList();
         boolean usesTls = Stream.concat(nodeUrls.stream(), gatewayUrls.stream())
                 .anyMatch(url -> url.getScheme().equals("https"));
         SslContext context =

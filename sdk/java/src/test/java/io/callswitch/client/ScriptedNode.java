@@ -21,6 +21,7 @@ import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.DefaultHttpContent;
 import io.netty.handler.codec.http.DefaultHttpResponse;
 import io.netty.handler.codec.http.FullHttpRequest;
+import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpObjectAggregator;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpServerCodec;
@@ -195,7 +196,7 @@ final class ScriptedNode implements AutoCloseable {
                     new WebSocketServerHandshakerFactory("", null, false)
                             .newHandshaker(request)
                             .handshake(context.channel(), request);
-                } else if (request.uri().contains("/v1/")) {
+                } else if (request.uri().contains("/v1/") || request.method().equals(HttpMethod.CONNECT)) {
                     exchanges.add(exchange);
                 } else if (!paused) {
                     exchange.respond(200, probeResponse);

@@ -18,8 +18,10 @@ import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.proxy.HttpProxyHandler;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
+import java.net.InetSocketAddress;
 import java.util.Objects;
 import javax.net.ssl.SSLParameters;
 import org.jspecify.annotations.Nullable;
@@ -46,8 +48,8 @@ public final class Connector {
                 .handler(new ChannelInitializer<>() {
                     @Override
                     protected void initChannel(Channel channel) {
-                        if (!endpoint.usesTls()) {
-                            // The TLS handler retains its input.
+                        if (!endpoint.usesTls() && endpoint.findForwardProxy() == null) {
+                            // The TLS and proxy handlers retain their input.
                             channel.config().setRecvByteBufAllocator(new ReceiveBuffers());
                         }
                         initializeChannel(channel, endpoint);
@@ -85,6 +87,11 @@ public final class Connector {
 
     void initializeChannel(Channel channel, Endpoint endpoint) {
         channel.pipeline().addLast(endpoint.getAddresses().createConnectHandler());
+        InetSocketAddress proxy = endpoint.findForwardProxy();
+        if (proxy != null) {
+            // A tunnel also carries WebSockets and TLS, and keeps the proxy from buffering an event stream.
+            channel.pipeline().addLast(new HttpProxyHandler(proxy));
+        }
         if (endpoint.usesTls()) {
             SslHandler tls = Objects.requireNonNull(sslContext)
                     .newHandler(channel.alloc(), endpoint.getUrl().getHost(), endpoint.getPort());

@@ -1,8 +1,13 @@
 package io.callswitch.client.transport;
 
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.Proxy;
+import java.net.ProxySelector;
 import java.net.URI;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -14,7 +19,11 @@ public final class Endpoint {
 
     private final URI url;
     private final String pathPrefix;
+    private final @Nullable InetSocketAddress forwardProxy;
+
+    /** The addresses to connect to: the forward proxy's, if there is one. */
     private final HostAddresses addresses;
+
     private volatile boolean supportsWebSocket = true;
     private volatile long lastSlowResponseNanos = System.nanoTime();
     private volatile boolean healthy = true;
@@ -23,17 +32,33 @@ public final class Endpoint {
     private volatile long lastProgressNanos = System.nanoTime();
 
     public Endpoint(URI url) {
-        this(url, InetAddress::getAllByName);
+        this(url, ProxySelector.getDefault());
     }
 
-    Endpoint(URI url, HostAddresses.Resolver resolver) {
+    /** With no {@code proxySelector}, connections are direct. */
+    public Endpoint(URI url, @Nullable ProxySelector proxySelector) {
+        this(url, proxySelector, InetAddress::getAllByName);
+    }
+
+    Endpoint(URI url, @Nullable ProxySelector proxySelector, HostAddresses.Resolver resolver) {
         if (url.getHost() == null || !("http".equals(url.getScheme()) || "https".equals(url.getScheme()))) {
             throw new IllegalArgumentException(
                     "A node URL must be http://HOST:PORT or https://HOST:PORT, with an optional path, but is " + url);
         }
         this.url = url;
         this.pathPrefix = url.getRawPath().replaceFirst("/$", "");
-        this.addresses = new HostAddresses(url.getHost(), resolver);
+        // Like the JDK's HttpClient, this uses only the first proxy, and no SOCKS proxy.
+        List<Proxy> proxies = proxySelector == null ? List.of() : proxySelector.select(url);
+        this.forwardProxy = !proxies.isEmpty() && proxies.get(0).type() == Proxy.Type.HTTP
+                ? (InetSocketAddress) proxies.get(0).address()
+                : null;
+        this.addresses =
+                new HostAddresses(forwardProxy == null ? url.getHost() : forwardProxy.getHostString(), resolver);
+    }
+
+    @Nullable
+    InetSocketAddress findForwardProxy() {
+        return forwardProxy;
     }
 
     public URI getUrl() {

@@ -11,10 +11,12 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.SocketAddress;
 import java.net.UnknownHostException;
+import java.security.Security;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** The addresses of one host. Connections use one of them until it fails, and then the next. Thread-safe. */
@@ -23,6 +25,12 @@ public final class HostAddresses {
     private static final Executor LOOKUP_EXECUTOR =
             Executors.newCachedThreadPool(new DefaultThreadFactory("callswitch-resolver", true));
 
+    private static final long MIN_REFRESH_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    /** An application that sets the lifetime of the JVM's cache gets exactly that. */
+    private static final boolean REFRESHES_AFTER_FAILURE = Security.getProperty("networkaddress.cache.ttl") == null
+            && System.getProperty("sun.net.inetaddr.ttl") == null;
+
     private final String host;
     private final Resolver resolver;
     private final @Nullable InetAddress literalAddress;
@@ -30,6 +38,8 @@ public final class HostAddresses {
     private List<InetAddress> addresses = List.of();
     private int index;
     private long selectionNanos = System.nanoTime();
+    private long refreshNanos = selectionNanos - MIN_REFRESH_INTERVAL_NANOS;
+    private int refreshCount;
 
     /** A blocking lookup of a host's addresses. */
     interface Resolver {
@@ -42,11 +52,15 @@ public final class HostAddresses {
         this.literalAddress = NetUtil.createInetAddressFromIpAddressString(host);
     }
 
-    /** Selects the next address, unless the attempt that failed had started before the current one was selected. */
+    /** Selects the next address and has the host resolved anew, unless the attempt that failed had started before the current one was selected. */
     public synchronized void reportFailure(long attemptStartNanos) {
         if (attemptStartNanos - selectionNanos >= 0) {
             index++;
             selectionNanos = System.nanoTime();
+            if (REFRESHES_AFTER_FAILURE && selectionNanos - refreshNanos >= MIN_REFRESH_INTERVAL_NANOS) {
+                refreshNanos = selectionNanos;
+                refreshCount++;
+            }
         }
     }
 
@@ -81,14 +95,30 @@ public final class HostAddresses {
             return CompletableFuture.completedFuture(literalAddress);
         }
         if (lookup.isDone()) {
-            lookup = CompletableFuture.supplyAsync(this::lookUpAddresses, LOOKUP_EXECUTOR);
+            String name = formatLookupName();
+            lookup = CompletableFuture.supplyAsync(() -> lookUpAddresses(name), LOOKUP_EXECUTOR);
         }
         return lookup.thenApply(this::updateAddresses);
     }
 
-    private List<InetAddress> lookUpAddresses() {
+    /**
+     * The JVM caches each answer for 30 s under the exact name, and a library must not change that for the whole process. Host names ignore case,
+     * so each refresh changes the case of some letters: those whose bit is set in {@link #refreshCount}.
+     */
+    private String formatLookupName() {
+        char[] characters = host.toCharArray();
+        for (int position = 0, bits = refreshCount; position < characters.length && bits != 0; position++) {
+            if (Character.isLetter(characters[position])) {
+                characters[position] ^= (char) ((bits & 1) * ('a' - 'A'));
+                bits >>>= 1;
+            }
+        }
+        return new String(characters);
+    }
+
+    private List<InetAddress> lookUpAddresses(String name) {
         try {
-            return List.of(resolver.resolveHost(host));
+            return List.of(resolver.resolveHost(name));
         } catch (UnknownHostException exception) {
             throw new UncheckedIOException(exception);
         }

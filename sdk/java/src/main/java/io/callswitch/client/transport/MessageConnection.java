@@ -93,7 +93,11 @@ public abstract class MessageConnection extends SimpleChannelInboundHandler<Obje
         // A channel whose socket could not be created, as at the file descriptor limit, has no event loop to close it
         // on.
         if (getChannel().isRegistered()) {
-            getChannel().close();
+            // If no socket could be created, as with no free file descriptor, the channel has no event loop to close
+            // it.
+            if (getChannel().isRegistered()) {
+                getChannel().close();
+            }
         }
     }
 

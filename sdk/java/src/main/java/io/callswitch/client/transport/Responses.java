@@ -9,6 +9,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpResponse;
+import io.netty.handler.proxy.ProxyConnectException;
 import java.security.cert.CertificateException;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
@@ -33,7 +34,9 @@ public final class Responses {
     /** Describes a failed connection. {@link CertificateFailures} decides whether to retry after an untrusted certificate. */
     public static CallswitchException createConnectionError(
             Endpoint endpoint, boolean requestSent, @Nullable Throwable cause) {
+        String reason = " closed";
         for (Throwable nested = cause; nested != null; nested = nested.getCause()) {
+            reason = nested.getMessage() == null ? reason : " failed: " + nested.getMessage();
             if (nested instanceof CertificateException) {
                 return CallswitchException.createLocal(
                         CertificateFailures.CODE,
@@ -42,9 +45,11 @@ public final class Responses {
                         cause);
             }
         }
-        String detail =
-                "The connection to " + endpoint + (cause == null ? " closed" : " failed: " + cause.getMessage());
+        String detail = "The connection to " + endpoint + reason;
         return CallswitchException.createLocal(
-                "connection_failed", requestSent ? Outcome.UNKNOWN : Outcome.REFUSED, detail, cause);
+                "connection_failed",
+                requestSent && !(cause instanceof ProxyConnectException) ? Outcome.UNKNOWN : Outcome.REFUSED,
+                detail,
+                cause);
     }
 }
