@@ -4,14 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.callswitch.client.ScriptedNode.Exchange;
 import io.callswitch.client.consumer.StreamTransport;
-import io.callswitch.client.model.CallswitchException;
 import io.callswitch.client.model.Filter;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.HttpServerCodec;
 import java.net.InetSocketAddress;
 import java.net.ProxySelector;
 import java.nio.charset.StandardCharsets;
-import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -47,18 +45,14 @@ class ForwardProxyTest extends ScriptedCluster {
     }
 
     @Test
-    void reportsARefusedTunnelAsARequestThatHadNoEffect() {
-        try (var client = builder.requestTimeout(Duration.ofSeconds(3)).build()) {
+    void repeatsARequestThatIsNotIdempotentAfterARefusedTunnel() throws Exception {
+        try (var client = builder.build()) {
             var seek = client.getSubscriptions().seekSubscription("billing", 5);
-            waitUntil(() -> {
-                while (!first.listWaitingRequests().isEmpty()) {
-                    first.takeRequest().respond(403, "{}");
-                }
-                return seek.isDone();
-            });
+            first.takeRequest().respond(503, "{}");
+            acceptTunnel();
+            first.takeRequest().respond(200, "{'acked_offset':5}");
 
-            assertThat(getFailure(seek).getOutcome()).isEqualTo(CallswitchException.Outcome.REFUSED);
-            assertThat(getFailure(seek)).hasStackTraceContaining("403 Forbidden");
+            assertThat(seek.join().getAckedOffset()).isEqualTo(5);
         }
     }
 

@@ -120,6 +120,10 @@ public final class HostAddresses {
         try {
             return List.of(resolver.resolveHost(name));
         } catch (UnknownHostException exception) {
+            if (!name.equals(host)) {
+                // The resolver of jdk.net.hosts.file does not ignore case.
+                return lookUpAddresses(host);
+            }
             throw new UncheckedIOException(exception);
         }
     }

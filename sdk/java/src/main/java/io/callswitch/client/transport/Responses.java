@@ -11,6 +11,7 @@ import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.proxy.ProxyConnectException;
 import java.security.cert.CertificateException;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.BinaryNode;
@@ -34,9 +35,11 @@ public final class Responses {
     /** Describes a failed connection. {@link CertificateFailures} decides whether to retry after an untrusted certificate. */
     public static CallswitchException createConnectionError(
             Endpoint endpoint, boolean requestSent, @Nullable Throwable cause) {
-        String reason = " closed";
+        String reason = cause == null ? " closed" : " failed";
         for (Throwable nested = cause; nested != null; nested = nested.getCause()) {
-            reason = nested.getMessage() == null ? reason : " failed: " + nested.getMessage();
+            // The last cause may be the only one that names the problem, such as the limit of file descriptors.
+            String message = Objects.requireNonNullElse(nested.getMessage(), "");
+            reason += reason.contains(message) ? "" : ": " + message;
             if (nested instanceof CertificateException) {
                 return CallswitchException.createLocal(
                         CertificateFailures.CODE,

@@ -45,7 +45,7 @@ class HostAddressesTest {
 
         assertRequestSucceeds(host -> {
             lookupsOnEventLoop.add(requests.getEventLoop().inEventLoop());
-            if (lookupsOnEventLoop.size() == 1) {
+            if (lookupsOnEventLoop.size() == 1 || !host.equals("gateways.test")) {
                 throw new UnknownHostException(host);
             }
             return new InetAddress[] {
