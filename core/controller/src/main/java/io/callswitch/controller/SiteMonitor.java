@@ -3,11 +3,14 @@ package io.callswitch.controller;
 import io.callswitch.controller.proto.Member;
 import io.callswitch.controller.proto.SiteDependency;
 import io.callswitch.controller.proto.Topology;
+import io.callswitch.protocol.Groups;
 import io.callswitch.protocol.Sites;
+import io.callswitch.protocol.proto.Role;
 import io.callswitch.replication.Replication;
 import io.callswitch.runtime.Environment;
 import io.callswitch.runtime.Metrics;
 import java.util.List;
+import java.util.stream.Collectors;
 
 /** This node's view of the sites: their distances, which of them are down, and what depends on each. */
 final class SiteMonitor {
@@ -27,6 +30,11 @@ final class SiteMonitor {
 
     void start() {
         environment.scheduler().scheduleRepeating(UPDATE_INTERVAL_MICROS, this::updateRoundTrips);
+        replication.addLeaderListener(groupId -> {
+            if (groupId == Groups.FEED) {
+                updateReplication();
+            }
+        });
         Metrics metrics = environment.metrics();
         metrics.register(
                 Metrics.Type.GAUGE,
@@ -91,6 +99,7 @@ final class SiteMonitor {
                 environment.nodeId(),
                 topology.getMembersList().stream().map(Member::getNode).toList(),
                 replication::getRoundTripMicros);
+        updateReplication();
         maxRoundTripMicros = namedSites.stream()
                 .filter(site -> !site.isVotingOnly())
                 .mapToLong(site -> getRoundTripMicros(site.members().stream()
@@ -98,6 +107,16 @@ final class SiteMonitor {
                         .toList()))
                 .max()
                 .orElse(0);
+    }
+
+    /** The followers in the site of a distant feed leader publish the events of this node's shards. */
+    private void updateReplication() {
+        String feedLeaderId = replication.getLeaderId(Groups.FEED);
+        replication.setSites(
+                sites,
+                Topologies.listIds(topology, Role.SWITCH).stream()
+                        .filter(id -> sites.isDistant(id) && sites.isInSiteOf(id, feedLeaderId))
+                        .collect(Collectors.toSet()));
     }
 
     private long getRoundTripMicros(List<Member> members) {

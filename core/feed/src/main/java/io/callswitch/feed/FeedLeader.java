@@ -83,6 +83,22 @@ final class FeedLeader {
                 hasAcceptedEntry = true;
             }
         }
+        if (!message.getFollowerPublication().isEmpty()) {
+            entry = new PublicationReader(message.getFollowerPublication());
+            while (!refusingEvents && !proposer.isFull() && entry.readEntry()) {
+                if (intake.acceptFollowerEntry(senderId, entry)) {
+                    proposer.addShardEntry(entry);
+                    hasAcceptedEntry = true;
+                }
+            }
+        }
+        // A resend request would only make the owners send what must be dropped. Their timeouts ask again.
+        for (int index = 0;
+                !refusingEvents && !proposer.isFull() && index + 1 < message.getUnsentEntriesCount();
+                index += 2) {
+            intake.checkUnsentEntry(
+                    senderId, (int) message.getUnsentEntries(index), message.getUnsentEntries(index + 1));
+        }
         if (hasAcceptedEntry) {
             proposer.finishPublication(senderId, message.getRoundIntervalMicros());
         }

@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Each member's site, and its distance from this node. It is immutable, so any thread may read it.
@@ -13,6 +14,7 @@ import java.util.function.ToLongFunction;
  * {@link #getRoundTripMicros}, and not on whether two sites differ.
  */
 public final class Sites {
+    private static final long MIN_DISTANT_ROUND_TRIP_MICROS = 5_000;
     private static final Location UNKNOWN = new Location("", 0);
 
     public static final Sites EMPTY = new Sites("", List.of(), _ -> 0);
@@ -55,5 +57,17 @@ public final class Sites {
     /** Returns the shortest recent round trip to a member. It is 0 for this node, and until the first measurement. */
     public long getRoundTripMicros(String nodeId) {
         return locationsByNodeId.getOrDefault(nodeId, UNKNOWN).roundTripMicros();
+    }
+
+    /** Returns whether a member is so far away that it pays to save a hop to it, as between regions and not between zones. */
+    public boolean isDistant(String nodeId) {
+        return getRoundTripMicros(nodeId) >= MIN_DISTANT_ROUND_TRIP_MICROS
+                && !getSite(nodeId).equals(localSite);
+    }
+
+    /** Returns whether both nodes are members of one site. */
+    public boolean isInSiteOf(String nodeId, @Nullable String otherId) {
+        String site = getSite(nodeId);
+        return otherId != null && !site.isEmpty() && site.equals(getSite(otherId));
     }
 }

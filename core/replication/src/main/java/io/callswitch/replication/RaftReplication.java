@@ -1,5 +1,6 @@
 package io.callswitch.replication;
 
+import io.callswitch.protocol.Sites;
 import io.callswitch.replication.health.LocalHealth;
 import io.callswitch.replication.peer.Peer;
 import io.callswitch.replication.peer.PeerExchange;
@@ -10,6 +11,7 @@ import io.callswitch.runtime.Environment;
 import io.callswitch.storage.Storage;
 import java.util.Collection;
 import java.util.List;
+import java.util.Set;
 import java.util.function.IntConsumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -44,6 +46,11 @@ public final class RaftReplication implements Replication {
     @Override
     public void setClusterNodes(Collection<String> nodeIds) {
         exchange.getLiveness().setClusterNodes(nodeIds);
+    }
+
+    @Override
+    public void setSites(Sites sites, Set<String> promptFollowerIds) {
+        exchange.getPeers().setSites(sites, promptFollowerIds);
     }
 
     @Override

@@ -1,7 +1,9 @@
 package io.callswitch.replication;
 
+import io.callswitch.protocol.Sites;
 import java.util.Collection;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -12,6 +14,13 @@ public interface Replication extends LeaderView {
 
     /** Sets the nodes that this one exchanges heartbeats with, besides the members of its groups. */
     void setClusterNodes(Collection<String> nodeIds);
+
+    /**
+     * Sets the members' sites, so that a distant learner takes its entries from a member of its own site.
+     *
+     * @param promptFollowerIds the nodes that learn of each commit of this node's groups at once, and not with the next entry
+     */
+    void setSites(Sites sites, Set<String> promptFollowerIds);
 
     /** Returns the local replica of a group, if there is one. */
     @Nullable

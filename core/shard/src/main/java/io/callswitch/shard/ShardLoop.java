@@ -4,6 +4,7 @@ import io.callswitch.protocol.CallIds;
 import io.callswitch.protocol.proto.DirectiveAck;
 import io.callswitch.protocol.proto.ProgressReport;
 import io.callswitch.protocol.proto.ShardOwnership;
+import io.callswitch.protocol.proto.ShardProgress;
 import io.callswitch.protocol.wire.WireWriter;
 import io.callswitch.replication.StateMachine;
 import io.callswitch.runtime.Environment;
@@ -87,7 +88,7 @@ final class ShardLoop {
                 new FeedChannel(
                         environment,
                         cluster,
-                        progress -> runOnOwner(progress.getShard(), owner -> owner.handleProgress(progress)),
+                        this::dispatchProgress,
                         request -> runOnOwner(request.getShard(), owner -> owner.handleReconciliation(request))),
                 budget);
 
@@ -145,6 +146,13 @@ final class ShardLoop {
             attempt.sendReply(Reply.SERVING);
         } else {
             owner.handleAttempt(attempt);
+        }
+    }
+
+    private void dispatchProgress(ShardProgress progress) {
+        ShardReplica replica = replicas.get(progress.getShard());
+        if (replica != null) {
+            replica.handleProgress(progress);
         }
     }
 

@@ -5,9 +5,14 @@ import static io.callswitch.simulation.cluster.ClusterLayout.EAST;
 import static io.callswitch.simulation.cluster.ClusterLayout.WEST;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.callswitch.protocol.proto.CommandResult;
 import io.callswitch.protocol.proto.EventType;
+import io.callswitch.protocol.proto.PublicationMessage;
 import io.callswitch.simulation.cluster.ClusterLayout;
+import io.callswitch.testkit.SimulatedMachine;
 import io.callswitch.testkit.SiteLink;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -24,6 +29,39 @@ class SiteScenariosTest {
         }
     }
 
+    /** The owner's commit takes 30 or 45 ms, its publication half of that, and the feed's commit at least 15 ms more. */
+    @Test
+    void followerPublishesBeforeTheOwnerCouldAndItsFailureLosesNothing() {
+        try (var scenario = new Scenario(1, ClusterLayout.createThreeSites())) {
+            scenario.simulation.runFor(8_000_000);
+            CommandResult call = scenario.createCall("");
+            while (!scenario.getOwner(call.getCallId()).getId().equals("switch-3")) {
+                call = scenario.createCall("");
+            }
+            String callId = call.getCallId();
+            List<String> senderIds = new ArrayList<>();
+            scenario.simulation.getNetwork().addInterceptor(envelope -> {
+                if (envelope.message() instanceof PublicationMessage message
+                        && !(message.getPublication().isEmpty()
+                                && message.getFollowerPublication().isEmpty())) {
+                    senderIds.add(envelope.senderId());
+                }
+                return true;
+            });
+            measureFeedDelays(scenario, callId);
+            senderIds.clear();
+
+            assertThat(measureFeedDelays(scenario, callId)).allMatch(micros -> micros < 60_000);
+            assertThat(senderIds).containsOnly("switch-2");
+
+            scenario.simulation
+                    .getNetwork()
+                    .addInterceptor(envelope -> !(envelope.message() instanceof PublicationMessage
+                            && envelope.senderId().equals("switch-2")));
+            assertThat(measureFeedDelays(scenario, callId)).allMatch(micros -> micros > 80_000 && micros < 150_000);
+        }
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {EAST, CENTRAL, WEST})
     void twoSitesCreateAndDeliverCallsWhileThirdIsPartitioned(String lostSite) {
@@ -34,5 +72,22 @@ class SiteScenariosTest {
             }
             assertThat(scenario.getEvents(EventType.CALL_CREATED)).hasSize(CALL_COUNT);
         }
+    }
+
+    /** Returns the time from each of several events until the first replica of the feed has applied it. */
+    private static List<Long> measureFeedDelays(Scenario scenario, String callId) {
+        List<Long> delaysMicros = new ArrayList<>();
+        for (int index = 0; index < CALL_COUNT; index++) {
+            int eventCount = scenario.getEvents().size();
+            String command =
+                    "{'type':'set_attributes','attributes':{'time':" + scenario.simulation.getNowMicros() + "}}";
+            scenario.client.submitCommand(callId, scenario.client.parseCommand(command), _ -> {});
+            scenario.simulation.runUntil(
+                    () -> scenario.cluster.getHistory().getEvents().size() > eventCount, 5_000_000);
+            delaysMicros.add(SimulatedMachine.WALL_ORIGIN_MICROS
+                    + scenario.simulation.getNowMicros()
+                    - scenario.cluster.getHistory().getEvents().getLast().getTimeMicros());
+        }
+        return delaysMicros;
     }
 }

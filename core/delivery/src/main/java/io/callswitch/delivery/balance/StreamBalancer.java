@@ -155,6 +155,7 @@ public final class StreamBalancer {
                 .forEach(node -> environment.network().send(node.getId(), CHANNEL, load));
     }
 
+    /** A distant gateway would delay a stream's events, and carry them over a long link once more. */
     private Map<String, Long> findTargetCosts() {
         Map<String, Long> costs = new TreeMap<>();
         loadsByNodeId.forEach((nodeId, received) -> {

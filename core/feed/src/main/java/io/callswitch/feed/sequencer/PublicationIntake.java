@@ -28,6 +28,9 @@ public final class PublicationIntake {
     /** An owner that sends a backlog waits for reports, so this many bytes of one shard are reported at once. */
     private static final int MAX_UNREPORTED_BYTES = 64 << 10;
 
+    /** An owner leaves its entries to a follower once that has been first with this many in a row. */
+    private static final int MIN_FOLLOWER_ENTRY_COUNT = 8;
+
     private final Environment environment;
     private final Sequencer sequencer;
     private final long maxHoldbackBytes;
@@ -47,23 +50,53 @@ public final class PublicationIntake {
 
     /** Returns whether the caller must propose {@code entry}. If not, its sender is told where to continue. */
     public boolean acceptEntry(String senderId, PublicationReader entry) {
-        ShardIntake shard = shards.get(entry.getShard());
-        if (shard == null) {
-            shard = new ShardIntake(entry.getShard(), sequencer.getLastIndex(entry.getShard()));
-            shards.put(entry.getShard(), shard);
-        }
+        ShardIntake shard = getOrAddShard(entry.getShard());
+        boolean sameOwner = senderId.equals(shard.ownerId);
         shard.ownerId = senderId;
-        boolean paused = shard.refusedEvent != null;
-        boolean contiguous = entry.getPreviousIndex() == shard.proposedIndex;
-        if (!paused && contiguous && !entry.isProbe()) {
-            shard.proposedIndex = entry.getIndex();
-            shard.unappliedEntryCount++;
+        if (tryTakeEntry(shard, entry)) {
+            shard.followerEntryCount = 0;
             return true;
         }
-        shard.resendRequired |= !paused && !contiguous;
-        addToReport(shard);
-        immediateReport.requestRun();
+        if (sameOwner && shard.followerEntryCount > 0 && !entry.isProbe() && entry.getIndex() <= shard.proposedIndex) {
+            return false;
+        }
+        shard.resendRequired |= shard.refusedEvent == null && entry.getPreviousIndex() != shard.proposedIndex;
+        reportImmediately(shard);
         return false;
+    }
+
+    /** Does the same for an entry from one of the shard's followers. The reports still go to the owner, which alone is responsible. */
+    public boolean acceptFollowerEntry(String senderId, PublicationReader entry) {
+        ShardIntake shard = getOrAddShard(entry.getShard());
+        if (tryTakeEntry(shard, entry)) {
+            shard.followerEntryCount = Math.min(shard.followerEntryCount + 1, MIN_FOLLOWER_ENTRY_COUNT);
+            return true;
+        }
+        if (shard.refusedEvent == null
+                && entry.getPreviousIndex() > shard.proposedIndex
+                && shard.followerRequestIndex != shard.proposedIndex) {
+            shard.followerRequestIndex = shard.proposedIndex;
+            var request = createProgress(shard).setResendAfterIndex(shard.proposedIndex);
+            environment
+                    .network()
+                    .send(
+                            senderId,
+                            PROGRESS_CHANNEL,
+                            PublicationMessage.newBuilder().addProgress(request).build());
+        }
+        return false;
+    }
+
+    /** Asks the owner for the entry at {@code index}, which it has left to a follower, if that has not arrived. */
+    public void checkUnsentEntry(String senderId, int shardNumber, long index) {
+        ShardIntake shard = getOrAddShard(shardNumber);
+        boolean missing = shard.refusedEvent == null && index > shard.proposedIndex;
+        if (missing || !senderId.equals(shard.ownerId)) {
+            shard.ownerId = senderId;
+            shard.resendRequired |= missing;
+            shard.followerEntryCount = 0;
+            reportImmediately(shard);
+        }
     }
 
     /** Records the result of {@link Sequencer#takeEntry} for an entry that this intake accepted. */
@@ -106,13 +139,42 @@ public final class PublicationIntake {
         shard.refusedEvent = null;
         shard.proposedIndex = sequencer.getLastIndex(shard.number);
         shard.resendRequired = true;
-        addToReport(shard);
-        immediateReport.requestRun();
+        shard.followerEntryCount = 0;
+        reportImmediately(shard);
         return true;
     }
 
+    private ShardIntake getOrAddShard(int number) {
+        ShardIntake shard = shards.get(number);
+        if (shard == null) {
+            shard = new ShardIntake(number, sequencer.getLastIndex(number));
+            shards.put(number, shard);
+        }
+        return shard;
+    }
+
+    private static boolean tryTakeEntry(ShardIntake shard, PublicationReader entry) {
+        if (shard.refusedEvent != null || entry.getPreviousIndex() != shard.proposedIndex || entry.isProbe()) {
+            return false;
+        }
+        shard.proposedIndex = entry.getIndex();
+        shard.unappliedEntryCount++;
+        return true;
+    }
+
+    private void reportImmediately(ShardIntake shard) {
+        addToReport(shard);
+        immediateReport.requestRun();
+    }
+
+    private ShardProgress.Builder createProgress(ShardIntake shard) {
+        return ShardProgress.newBuilder()
+                .setShard(shard.number)
+                .setCommittedIndex(sequencer.getLastIndex(shard.number));
+    }
+
     private void addToReport(ShardIntake shard) {
-        if (!shard.awaitsReport) {
+        if (!shard.awaitsReport && !shard.ownerId.isEmpty()) {
             shard.awaitsReport = true;
             shardsToReport.add(shard);
         }
@@ -121,9 +183,8 @@ public final class PublicationIntake {
     private void sendProgress() {
         Map<String, PublicationMessage.Builder> messages = new LinkedHashMap<>();
         for (ShardIntake shard : shardsToReport) {
-            var progress = ShardProgress.newBuilder()
-                    .setShard(shard.number)
-                    .setCommittedIndex(sequencer.getLastIndex(shard.number));
+            var progress =
+                    createProgress(shard).setFollowerPublishes(shard.followerEntryCount == MIN_FOLLOWER_ENTRY_COUNT);
             if (shard.resendRequired) {
                 progress.setResendAfterIndex(shard.proposedIndex);
             }
@@ -143,6 +204,13 @@ public final class PublicationIntake {
         long proposedIndex;
         long unreportedBytes;
         int unappliedEntryCount;
+
+        /** The number of the latest entries that a follower sent first. */
+        int followerEntryCount;
+
+        /** The last index after which a follower was asked to resend. */
+        long followerRequestIndex = -1;
+
         boolean resendRequired;
         boolean awaitsReport;
 

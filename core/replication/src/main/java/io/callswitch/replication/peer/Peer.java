@@ -32,6 +32,7 @@ public final class Peer {
     boolean clusterNode;
     boolean voter;
     boolean needsFastHeartbeats;
+    boolean needsPromptCommits;
     boolean pendingWitness;
     final LongSet memberStorageIds = new LongArraySet();
 
@@ -70,6 +71,11 @@ public final class Peer {
     /** Returns the shortest recent round trip of a heartbeat, or 0 before the first one. */
     public long getRoundTripMicros() {
         return roundTrip.getMicros();
+    }
+
+    /** Returns whether the peer acts on the commits of the groups that it follows, so that each is announced to it at once. */
+    public boolean needsPromptCommits() {
+        return needsPromptCommits;
     }
 
     /** Returns a number that rises whenever the peer becomes reachable, possibly after a restart or lost messages. */

@@ -107,7 +107,11 @@ public final class AppendSender {
     public void flush() {
         sendPendingEntries();
         flushProbe();
-        group.getPacing().offerCommitAnnouncement(commitAnnouncement);
+        if (peer.needsPromptCommits()) {
+            announceCommits();
+        } else {
+            group.getPacing().offerCommitAnnouncement(commitAnnouncement);
+        }
     }
 
     private void announceCommits() {

@@ -181,7 +181,11 @@ final class Leader implements Role {
             syncedIndex = index;
             if (index > log.getCommitIndex()) {
                 advanceCommitIndex();
-                pacing.offerCommitAnnouncement(group::requestFlush);
+                if (replicators.hasPromptVoter()) {
+                    group.requestFlush();
+                } else {
+                    pacing.offerCommitAnnouncement(group::requestFlush);
+                }
             }
         }
     }

@@ -78,6 +78,15 @@ final class Replicators {
         return index;
     }
 
+    boolean hasPromptVoter() {
+        for (int i = 0; i < voterCount; i++) {
+            if (all[i].getPeer().needsPromptCommits()) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     void flush(long readSequence) {
         for (Replicator replicator : all) {
             replicator.flush(readSequence);

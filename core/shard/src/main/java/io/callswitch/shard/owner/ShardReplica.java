@@ -1,13 +1,18 @@
 package io.callswitch.shard.owner;
 
 import com.google.protobuf.ByteString;
+import io.callswitch.protocol.Groups;
+import io.callswitch.protocol.Sites;
+import io.callswitch.protocol.proto.ShardProgress;
 import io.callswitch.replication.StateMachine;
 import io.callswitch.shard.loop.ShardLog;
 import io.callswitch.shard.proto.CallRead;
+import io.callswitch.shard.publication.FollowerPublisher;
 import io.callswitch.shard.recovery.PublicationIndexes;
 import io.callswitch.shard.state.CallRecord;
 import io.callswitch.shard.state.CallTable;
 import io.callswitch.shard.state.ShardState;
+import io.callswitch.shard.state.WireEntry;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +26,7 @@ public final class ShardReplica implements StateMachine {
     private ShardState state;
 
     private @Nullable ShardOwner owner;
+    private @Nullable FollowerPublisher followerPublisher;
     private long capturedEventIndex;
 
     /** A term in which the shard is not recovering, so that deferring an entry reads nothing of the state. */
@@ -56,6 +62,20 @@ public final class ShardReplica implements StateMachine {
     /** Runs once a tick. */
     public void checkTimeout(long nowMicros) {
         deferredEntries.checkTimeout(nowMicros);
+        if (!shouldPublishAsFollower()) {
+            followerPublisher = null;
+        } else if (followerPublisher == null) {
+            long lastEventIndex = applyDeferredEntries().getBacklog().getLastEventIndex();
+            followerPublisher = new FollowerPublisher(node.feed(), log.getGroupId(), lastEventIndex);
+        }
+    }
+
+    public void handleProgress(ShardProgress progress) {
+        if (owner != null) {
+            owner.handleProgress(progress);
+        } else if (followerPublisher != null && progress.hasResendAfterIndex()) {
+            followerPublisher.resendAfter(progress.getResendAfterIndex());
+        }
     }
 
     /** Returns the applied state of a call or conference, which may be out of date. */
@@ -78,6 +98,11 @@ public final class ShardReplica implements StateMachine {
         if (owner != null) {
             owner.commitEntry(index, publicationIndex, payload);
         } else {
+            if (recovering) {
+                followerPublisher = null;
+            } else if (followerPublisher != null) {
+                followerPublisher.publishEntry(publicationIndex, WireEntry.wrapPayload(payload));
+            }
             deferredEntries.addEntry(publicationIndex, payload);
         }
         if (recovering && !applyDeferredEntries().getGenerations().isRecovering(term)) {
@@ -96,12 +121,14 @@ public final class ShardReplica implements StateMachine {
     @Override
     public void restoreSnapshot(long index, ByteString content) {
         deferredEntries.discardEntries();
+        followerPublisher = null;
         state = ShardState.restoreSnapshot(log.getGroupId(), node.settings().retention(), content);
         log.setReconciledGeneration(state.getGenerations().getGeneration());
     }
 
     @Override
     public void onLeadershipAcquired(long term) {
+        followerPublisher = null;
         owner = new ShardOwner(node, log, applyDeferredEntries(), term);
         listener.onOwnerChanged(log.getGroupId(), owner);
     }
@@ -132,6 +159,17 @@ public final class ShardReplica implements StateMachine {
         onLeadershipLost();
         deferredEntries.discardEntries();
         listener.onReplicaRemoved(log.getGroupId());
+    }
+
+    private boolean shouldPublishAsFollower() {
+        String ownerId = node.replication().getLeaderId(log.getGroupId());
+        Sites sites = node.cluster().getSites();
+        return owner == null
+                && ownerId != null
+                && sites.isDistant(ownerId)
+                && sites.isInSiteOf(node.nodeId(), node.replication().getLeaderId(Groups.FEED))
+                && log.isCaughtUp()
+                && node.formats().canWriteFormat4();
     }
 
     /** Keeps the node's index of replicas and owners. */

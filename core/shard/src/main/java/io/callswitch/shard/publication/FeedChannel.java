@@ -27,7 +27,11 @@ public final class FeedChannel {
     private final Scheduler scheduler;
     private final LeaderView replication;
     private final PublicationBuilder publication = new PublicationBuilder();
+    private final PublicationBuilder followerPublication = new PublicationBuilder();
     private final CycleEndTask flushTask;
+
+    /** The message of this cycle, or null if nothing has been added. */
+    private PublicationMessage.@Nullable Builder openMessage;
 
     public FeedChannel(
             Environment environment,
@@ -62,22 +66,48 @@ public final class FeedChannel {
     /** Returns the publication to which the caller adds one entry, or null if the feed cannot take any. */
     @Nullable
     PublicationBuilder obtainPublication() {
-        if (publication.getByteCount() >= FULL_MESSAGE_BYTES) {
+        return obtainMessage() == null ? null : publication;
+    }
+
+    /** Does the same for an entry of a shard that this node follows. */
+    @Nullable
+    PublicationBuilder obtainFollowerPublication() {
+        return obtainMessage() == null ? null : followerPublication;
+    }
+
+    /** Names a committed entry whose events the owner leaves to a follower. Returns false if the feed cannot take that. */
+    boolean addUnsentEntry(int shard, long index) {
+        PublicationMessage.Builder message = obtainMessage();
+        if (message != null) {
+            message.addUnsentEntries(shard).addUnsentEntries(index);
+        }
+        return message != null;
+    }
+
+    private PublicationMessage.@Nullable Builder obtainMessage() {
+        if (publication.getByteCount() + followerPublication.getByteCount() >= FULL_MESSAGE_BYTES) {
             flushPublication();
         }
-        if (publication.isEmpty() && !isWritable()) {
-            return null;
+        if (openMessage == null && isWritable()) {
+            openMessage = PublicationMessage.newBuilder();
+            flushTask.requestRun();
         }
-        flushTask.requestRun();
-        return publication;
+        return openMessage;
     }
 
     private void flushPublication() {
-        if (!publication.isEmpty()) {
-            sendMessage(PublicationMessage.newBuilder()
-                    .setPublication(publication.takePublication())
-                    .setRoundIntervalMicros((int) scheduler.getRoundIntervalMicros()));
+        PublicationMessage.Builder message = openMessage;
+        openMessage = null;
+        if (message == null) {
+            return;
         }
+        if (!publication.isEmpty()) {
+            message.setPublication(publication.takePublication());
+        }
+        if (!followerPublication.isEmpty()) {
+            message.setFollowerPublication(followerPublication.takePublication());
+        }
+        sendMessage(message.setRoundIntervalMicros((int) scheduler.getRoundIntervalMicros()));
     }
 
     private void sendMessage(PublicationMessage.Builder message) {

@@ -23,6 +23,9 @@ import java.util.List;
 /**
  * Streams one shard's committed events to the feed. While it is up to date, it sends each entry as that is applied.
  * Otherwise it reads the log, so a backlog costs disk and no memory.
+ *
+ * <p>While a {@link FollowerPublisher} is ahead of it, it sends only each entry's index. The feed answers with a resend request if it
+ * lacks that entry, so the follower's failure costs one round trip.
  */
 public final class ShardPublisher {
     private static final int RANGE_BYTES = 128 << 10;
@@ -51,6 +54,7 @@ public final class ShardPublisher {
     private long progressAtMicros;
     private long rewoundIndex = -1;
     private long rewoundAtMicros;
+    private boolean followerPublishes;
     private boolean reading;
     private boolean stopped;
 
@@ -77,15 +81,18 @@ public final class ShardPublisher {
         if (committedIndex >= previousIndex) {
             progressAtMicros = scheduler.getMonotonicMicros();
         }
-        if (sentIndex == previousIndex) {
-            sendEntry(index, entry);
-        } else {
+        if (sentIndex != previousIndex) {
             readNextRange();
+        } else if (!followerPublishes) {
+            sendEntry(index, entry);
+        } else if (channel.addUnsentEntry(log.getGroupId(), index)) {
+            sentIndex = index;
         }
     }
 
     public void handleProgress(ShardProgress progress) {
         long nowMicros = scheduler.getMonotonicMicros();
+        followerPublishes = progress.getFollowerPublishes();
         if (progress.getCommittedIndex() > committedIndex) {
             committedIndex = progress.getCommittedIndex();
             backlog.advancePublishedIndex(progress.getCommittedIndex());
@@ -108,6 +115,7 @@ public final class ShardPublisher {
 
     /** Probes the feed if events are unpublished. */
     public void requestProgress() {
+        followerPublishes = false;
         if (committedIndex < backlog.getLastEventIndex()) {
             probeFeed();
         }
@@ -132,18 +140,22 @@ public final class ShardPublisher {
         stopped = true;
     }
 
+    static void addEntry(PublicationBuilder publication, int shard, long previousIndex, long index, WireEntry entry) {
+        publication.addEntry(
+                shard,
+                previousIndex,
+                index,
+                entry.hasDecision(),
+                OversizedSignals.truncateEvents(entry.getEventBlock()),
+                entry.getEventCount());
+    }
+
     private boolean sendEntry(long index, WireEntry entry) {
         PublicationBuilder publication = channel.obtainPublication();
         if (publication == null) {
             return false;
         }
-        publication.addEntry(
-                log.getGroupId(),
-                sentIndex,
-                index,
-                entry.hasDecision(),
-                OversizedSignals.truncateEvents(entry.getEventBlock()),
-                entry.getEventCount());
+        addEntry(publication, log.getGroupId(), sentIndex, index, entry);
         sentIndex = index;
         return true;
     }

@@ -27,6 +27,11 @@ public final class Backlog {
         this.publishedIndex = lastEventIndex;
     }
 
+    /** Returns the last event index once {@code entry} is applied. After a recovery, the feed may have taken entries that this log has lost. */
+    public static long computeLastEventIndex(long previousIndex, long index, WireEntry entry) {
+        return entry.getEventCount() > 0 ? index : Math.max(previousIndex, entry.getPublishedIndex());
+    }
+
     public long getLastEventIndex() {
         return lastEventIndex;
     }
@@ -64,11 +69,8 @@ public final class Backlog {
 
     void addEntry(long index, WireEntry entry) {
         long entryPublishedIndex = entry.getPublishedIndex();
-        // After a recovery, the feed may have taken entries that this log has lost.
-        lastEventIndex = Math.max(lastEventIndex, entryPublishedIndex);
-
+        lastEventIndex = computeLastEventIndex(lastEventIndex, index, entry);
         if (entry.getEventCount() > 0) {
-            lastEventIndex = index;
             if (openSizeBytes >= BLOCK_BYTES) {
                 fullBlocks.add(new Block(openLastIndex, openSizeBytes, openLogBytes));
                 openSizeBytes = 0;

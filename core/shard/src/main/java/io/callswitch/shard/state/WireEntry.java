@@ -204,7 +204,7 @@ public final class WireEntry {
     }
 
     /** Returns the size of the payload in the log. */
-    long getSizeBytes() {
+    public long getSizeBytes() {
         return sizeBytes;
     }
 

@@ -17,6 +17,7 @@ import java.nio.ByteBuffer;
 /** The methods that {@link MutatingClassLoader} inserts. Each returns its last argument unless its bug is active. */
 public final class BugHooks {
     private static final ScopedValue<String> ACTIVE_BUG_NAME = ScopedValue.newInstance();
+    private static final ThreadLocal<Boolean> ANNOUNCES_TO_PROMPT_FOLLOWER = ThreadLocal.withInitial(() -> false);
     private static final int STORAGE_ID_POSITION = 8;
 
     private BugHooks() {}
@@ -58,6 +59,18 @@ public final class BugHooks {
 
     public static long assumePublished(long publishedIndex) {
         return isActive(PlantedBug.COMPACT_SHARD_BEFORE_FEED_COMMIT) ? Long.MAX_VALUE : publishedIndex;
+    }
+
+    public static boolean recordPromptFollower(boolean prompt) {
+        ANNOUNCES_TO_PROMPT_FOLLOWER.set(prompt);
+        return prompt;
+    }
+
+    /** Tells a follower that publishes that its own sync commits every entry that it was sent. */
+    public static long assumeOwnerSynced(long conditionalCommitIndex) {
+        return isActive(PlantedBug.PUBLISH_BEFORE_OWNER_SYNC) && ANNOUNCES_TO_PROMPT_FOLLOWER.get()
+                ? Long.MAX_VALUE
+                : conditionalCommitIndex;
     }
 
     public static long ignoreLastEventIndex(long lastEventIndex) {

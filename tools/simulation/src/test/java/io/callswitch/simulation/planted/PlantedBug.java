@@ -9,6 +9,8 @@ import static io.callswitch.simulation.fault.FaultType.FEED_OUTAGE;
 import static io.callswitch.simulation.fault.FaultType.ISOLATION;
 import static io.callswitch.simulation.fault.FaultType.PARTITION;
 import static io.callswitch.simulation.fault.FaultType.PAUSE;
+import static io.callswitch.simulation.fault.FaultType.SITE_KILL;
+import static io.callswitch.simulation.fault.FaultType.SITE_PARTITION;
 import static io.callswitch.simulation.fault.FaultType.SLOW_DISK;
 
 import io.callswitch.simulation.fault.FaultType;
@@ -56,6 +58,11 @@ public enum PlantedBug {
             "SEQUENCE_MISMATCH",
             List.of(FEED_OUTAGE),
             Site.afterCall("shard.owner.ShardReplica", "getPublishedIndex", "assumePublished")),
+    PUBLISH_BEFORE_OWNER_SYNC(
+            "OUTCOME_CHANGED|RESULT_MISMATCH|DUPLICATE_RESULT|SEQUENCE_MISMATCH|conflicts with the local log|Stale read",
+            List.of(SLOW_DISK, CLUSTER_POWER_LOSS, SITE_KILL, SITE_PARTITION),
+            Site.afterCall("replication.raft.AppendSender", "needsPromptCommits", "recordPromptFollower"),
+            Site.afterCall("replication.raft.AppendSender", "getConditionalCommitIndex", "assumeOwnerSynced")),
     FORGET_REQUEST_IDS_ON_FAILOVER(
             "OUTCOME_CHANGED|DUPLICATE_RESULT",
             List.of(CRASH),
