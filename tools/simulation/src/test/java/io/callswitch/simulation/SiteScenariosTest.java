@@ -5,14 +5,16 @@ import static io.callswitch.simulation.cluster.ClusterLayout.EAST;
 import static io.callswitch.simulation.cluster.ClusterLayout.WEST;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.callswitch.protocol.proto.CommandResult;
 import io.callswitch.protocol.proto.EventType;
 import io.callswitch.protocol.proto.PublicationMessage;
+import io.callswitch.protocol.proto.Role;
 import io.callswitch.simulation.cluster.ClusterLayout;
+import io.callswitch.simulation.cluster.SimulatedNode;
 import io.callswitch.testkit.SimulatedMachine;
 import io.callswitch.testkit.SiteLink;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -33,12 +35,7 @@ class SiteScenariosTest {
     @Test
     void followerPublishesBeforeTheOwnerCouldAndItsFailureLosesNothing() {
         try (var scenario = new Scenario(1, ClusterLayout.createThreeSites())) {
-            scenario.simulation.runFor(8_000_000);
-            CommandResult call = scenario.createCall("");
-            while (!scenario.getOwner(call.getCallId()).getId().equals("switch-3")) {
-                call = scenario.createCall("");
-            }
-            String callId = call.getCallId();
+            String callId = SiteScenarios.createCallInWest(scenario);
             List<String> senderIds = new ArrayList<>();
             scenario.simulation.getNetwork().addInterceptor(envelope -> {
                 if (envelope.message() instanceof PublicationMessage message
@@ -62,6 +59,29 @@ class SiteScenariosTest {
         }
     }
 
+    @Test
+    void eachSitesVoterServesItsGateways() {
+        ClusterLayout layout = ClusterLayout.createThreeSites().addNodes(2, ClusterLayout.LEARNING_GATEWAY, WEST);
+        try (var scenario = new Scenario(1, layout)) {
+            String callId = SiteScenarios.createCallInWest(scenario);
+            List<SimulatedNode> gateways = scenario.cluster.getNodes(WEST).stream()
+                    .filter(node -> node.hasRole(Role.GATEWAY))
+                    .toList();
+            for (int index = 0; index < CALL_COUNT; index++) {
+                scenario.getEvents();
+                long offset = scenario.cluster.getHistory().getEndOffset() + 1;
+                Predicate<SimulatedNode> hasEvent =
+                        node -> node.findNode().getFeed().getEndOffset() >= offset;
+                SiteScenarios.setAttribute(scenario, callId);
+                scenario.simulation.runUntil(() -> hasEvent.test(gateways.getFirst()), 5_000_000);
+                scenario.simulation.runFor(10_000);
+                assertThat(gateways).allMatch(hasEvent);
+            }
+            assertThat(scenario.simulation.getCounterTotals().get("relay_timeouts"))
+                    .isZero();
+        }
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {EAST, CENTRAL, WEST})
     void twoSitesCreateAndDeliverCallsWhileThirdIsPartitioned(String lostSite) {
@@ -79,9 +99,7 @@ class SiteScenariosTest {
         List<Long> delaysMicros = new ArrayList<>();
         for (int index = 0; index < CALL_COUNT; index++) {
             int eventCount = scenario.getEvents().size();
-            String command =
-                    "{'type':'set_attributes','attributes':{'time':" + scenario.simulation.getNowMicros() + "}}";
-            scenario.client.submitCommand(callId, scenario.client.parseCommand(command), _ -> {});
+            SiteScenarios.setAttribute(scenario, callId);
             scenario.simulation.runUntil(
                     () -> scenario.cluster.getHistory().getEvents().size() > eventCount, 5_000_000);
             delaysMicros.add(SimulatedMachine.WALL_ORIGIN_MICROS

@@ -1,5 +1,6 @@
 package io.callswitch.replication.relay;
 
+import io.callswitch.protocol.Sites;
 import io.callswitch.replication.proto.GroupMessage;
 import io.callswitch.replication.proto.RelayPlan;
 import io.callswitch.replication.raft.GroupContext;
@@ -226,8 +227,12 @@ final class RelayTree implements Relaying.Router {
         }
     }
 
-    /** Takes the first source with room, or else the least overloaded one that is farthest from the leader. */
-    private void assignRelay(LearnerRoute route, List<Source> sources) {
+    /** Of the sources near the learner, or else of all, takes the first with room, or the least overloaded one that is farthest from the leader. */
+    private void assignRelay(LearnerRoute route, List<Source> allSources) {
+        List<Source> nearSources = allSources.stream()
+                .filter(source -> isNear(source, route) && !route.hasFailedWith(source.relay))
+                .toList();
+        List<Source> sources = nearSources.isEmpty() ? allSources : nearSources;
         Source best = sources.getFirst();
         for (Source source : sources) {
             if (best.freeCount <= 0 && source.freeCount >= best.freeCount && !route.hasFailedWith(source.relay)) {
@@ -237,5 +242,18 @@ final class RelayTree implements Relaying.Router {
         best.freeCount--;
         relaying |= best.relay != null;
         route.setRelay(best.relay);
+    }
+
+    /**
+     * A voter in a distant site knows of a commit before the leader does, so its site's learners get each entry a round trip earlier from it,
+     * and the entry crosses the long link once. Any route is safe, since a relay sends only committed entries.
+     */
+    private boolean isNear(Source source, LearnerRoute route) {
+        Sites sites = group.getNode().peers.getSites();
+        String learnerId = route.getLearner().getPeer().getNodeId();
+        String relayId = source.relay == null ? null : source.relay.getPeer().getNodeId();
+        return sites.isDistant(learnerId)
+                ? sites.isInSiteOf(learnerId, relayId)
+                : relayId == null || !sites.isDistant(relayId);
     }
 }

@@ -2,13 +2,14 @@ package io.callswitch.simulation.planted;
 
 import com.google.protobuf.ByteString;
 import io.callswitch.feed.proto.SubscriptionState;
+import io.callswitch.replication.message.Append;
+import io.callswitch.replication.raft.RaftLog;
 import io.callswitch.runtime.DiskFile;
 import io.callswitch.runtime.Messages;
 import io.callswitch.shard.owner.join.JoinMessage;
 import io.callswitch.shard.owner.join.JoinMessage.Abort;
 import io.callswitch.shard.owner.join.JoinMessage.Inquiry;
 import io.callswitch.shard.proto.ShardEntry;
-import io.callswitch.simulation.SeedRun;
 import io.callswitch.storage.WalStorage;
 import io.callswitch.testkit.SimulatedDisk;
 import io.callswitch.testkit.Simulation;
@@ -18,6 +19,7 @@ import java.nio.ByteBuffer;
 public final class BugHooks {
     private static final ScopedValue<String> ACTIVE_BUG_NAME = ScopedValue.newInstance();
     private static final ThreadLocal<Boolean> ANNOUNCES_TO_PROMPT_FOLLOWER = ThreadLocal.withInitial(() -> false);
+    private static final ThreadLocal<Long> RELAY_LAST_INDEX = ThreadLocal.withInitial(() -> 0L);
     private static final int STORAGE_ID_POSITION = 8;
 
     private BugHooks() {}
@@ -25,8 +27,7 @@ public final class BugHooks {
     /** Runs {@code seed} under the faults of the named bug, and returns its failure or null. */
     public static Throwable runSeed(String bugName, boolean active, long seed) {
         return ScopedValue.where(ACTIVE_BUG_NAME, active ? bugName : "")
-                .call(() -> SeedRun.runSeed(seed, PlantedBug.valueOf(bugName).getFaultTypes())
-                        .failure());
+                .call(() -> PlantedBug.valueOf(bugName).runSeed(seed));
     }
 
     public static Runnable runWithoutSync(Runnable callback) {
@@ -71,6 +72,19 @@ public final class BugHooks {
         return isActive(PlantedBug.PUBLISH_BEFORE_OWNER_SYNC) && ANNOUNCES_TO_PROMPT_FOLLOWER.get()
                 ? Long.MAX_VALUE
                 : conditionalCommitIndex;
+    }
+
+    public static RaftLog recordRelayLog(RaftLog log) {
+        RELAY_LAST_INDEX.set(log.getLastIndex());
+        return log;
+    }
+
+    public static long assumeReceivedIsCommitted(long commitIndex) {
+        return isActive(PlantedBug.RELAY_BEFORE_FEED_COMMIT) ? RELAY_LAST_INDEX.get() : commitIndex;
+    }
+
+    public static Append markCommitted(Append append) {
+        return isActive(PlantedBug.RELAY_BEFORE_FEED_COMMIT) ? append.setCommitIndex(RELAY_LAST_INDEX.get()) : append;
     }
 
     public static long ignoreLastEventIndex(long lastEventIndex) {

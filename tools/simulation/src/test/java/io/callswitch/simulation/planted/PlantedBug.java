@@ -9,12 +9,15 @@ import static io.callswitch.simulation.fault.FaultType.FEED_OUTAGE;
 import static io.callswitch.simulation.fault.FaultType.ISOLATION;
 import static io.callswitch.simulation.fault.FaultType.PARTITION;
 import static io.callswitch.simulation.fault.FaultType.PAUSE;
-import static io.callswitch.simulation.fault.FaultType.SITE_KILL;
-import static io.callswitch.simulation.fault.FaultType.SITE_PARTITION;
 import static io.callswitch.simulation.fault.FaultType.SLOW_DISK;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
+import io.callswitch.simulation.SeedRun;
+import io.callswitch.simulation.SiteScenarios;
 import io.callswitch.simulation.fault.FaultType;
 import java.util.List;
+import java.util.function.LongConsumer;
+import java.util.function.LongFunction;
 import java.util.regex.Pattern;
 
 /** A deliberate bug: its expected symptom, the faults that expose it, and where {@link BugHooks} alter a value. */
@@ -60,9 +63,15 @@ public enum PlantedBug {
             Site.afterCall("shard.owner.ShardReplica", "getPublishedIndex", "assumePublished")),
     PUBLISH_BEFORE_OWNER_SYNC(
             "OUTCOME_CHANGED|RESULT_MISMATCH|DUPLICATE_RESULT|SEQUENCE_MISMATCH|conflicts with the local log|Stale read",
-            List.of(SLOW_DISK, CLUSTER_POWER_LOSS, SITE_KILL, SITE_PARTITION),
+            SiteScenarios::loseOwnerBeforeItsSync,
             Site.afterCall("replication.raft.AppendSender", "needsPromptCommits", "recordPromptFollower"),
             Site.afterCall("replication.raft.AppendSender", "getConditionalCommitIndex", "assumeOwnerSynced")),
+    RELAY_BEFORE_FEED_COMMIT(
+            "conflicts with the local log|different events",
+            SiteScenarios::loseFeedEntryThatOneVoterReceived,
+            Site.beforeCall("replication.relay.AppendRelay$Learner", "getCommitIndex", "recordRelayLog"),
+            Site.afterCall("replication.relay.AppendRelay$Learner", "getCommitIndex", "assumeReceivedIsCommitted"),
+            Site.beforeCall("replication.relay.AppendRelay$Learner", "markRelayed", "markCommitted")),
     FORGET_REQUEST_IDS_ON_FAILOVER(
             "OUTCOME_CHANGED|DUPLICATE_RESULT",
             List.of(CRASH),
@@ -76,21 +85,31 @@ public enum PlantedBug {
             Site.afterCall("replication.raft.ReplicaHost", "hasSnapshotChunk", "openReplicaForVote"));
 
     private final Pattern symptom;
-    private final List<FaultType> faultTypes;
+    private final LongFunction<Throwable> seedRunner;
     private final List<Site> sites;
 
     PlantedBug(String symptomPattern, List<FaultType> faultTypes, Site... sites) {
+        this(symptomPattern, seed -> SeedRun.runSeed(seed, faultTypes).failure(), List.of(sites));
+    }
+
+    /** For a bug that random faults expose too rarely. */
+    PlantedBug(String symptomPattern, LongConsumer scenario, Site... sites) {
+        this(symptomPattern, seed -> catchThrowable(() -> scenario.accept(seed)), List.of(sites));
+    }
+
+    PlantedBug(String symptomPattern, LongFunction<Throwable> seedRunner, List<Site> sites) {
         this.symptom = Pattern.compile(symptomPattern);
-        this.faultTypes = faultTypes;
-        this.sites = List.of(sites);
+        this.seedRunner = seedRunner;
+        this.sites = sites;
     }
 
     boolean isSymptom(String failure) {
         return symptom.matcher(failure).find();
     }
 
-    List<FaultType> getFaultTypes() {
-        return faultTypes;
+    /** Returns the failure of {@code seed}, or null. */
+    Throwable runSeed(long seed) {
+        return seedRunner.apply(seed);
     }
 
     List<Site> getSites() {
