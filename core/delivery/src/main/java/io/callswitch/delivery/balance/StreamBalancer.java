@@ -36,9 +36,6 @@ public final class StreamBalancer {
     /** An imbalance must last this long. By then, the reported costs also include the previous round's moves. */
     private static final int MIN_WAIT_TICKS = 4;
 
-    /** A gateway in another region would delay a stream's events, and carry them over a long link once more. */
-    private static final long MAX_TARGET_ROUND_TRIP_MICROS = 10_000;
-
     private static final int MAX_WAIT_TICKS = 600;
     private static final long MOVE_INTERVAL_MICROS = 4_000;
     private static final long EVACUATION_MICROS = 1_500_000;
@@ -160,7 +157,7 @@ public final class StreamBalancer {
         Map<String, Long> costs = new TreeMap<>();
         loadsByNodeId.forEach((nodeId, received) -> {
             if (received.load().getAcceptsStreams()
-                    && cluster.getSites().getRoundTripMicros(nodeId) <= MAX_TARGET_ROUND_TRIP_MICROS
+                    && !cluster.getSites().isDistant(nodeId)
                     && cluster.getHealth(nodeId) == Health.HEALTHY) {
                 costs.put(nodeId, received.load().getCost());
             }
