@@ -469,6 +469,10 @@ paths:
           in: query
           description: Also list the groups that seem intact, as after a rollback of disk snapshots.
           schema: {type: boolean, default: false}
+        - name: lost_site
+          in: query
+          description: A site that is lost for good, so that the plan needs none of its nodes, and removes them. Repeat it for each.
+          schema: {type: array, items: {type: string}}
       responses:
         '200':
           description: The current plan. Reading it changes nothing.

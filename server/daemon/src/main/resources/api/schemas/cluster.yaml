@@ -202,6 +202,7 @@ RecoveryConfirmation:
   properties:
     plan_id: {type: string, pattern: '^[0-9a-f]{16}$'}
     force: {type: boolean, description: Whether the plan was read with `force`.}
+    lost_sites: {type: array, minItems: 1, items: {type: string}, description: Each `lost_site` with which the plan was read.}
 MovedNodes:
   type: object
   required: [node_ids]
@@ -225,5 +226,6 @@ RecoveryPlan:
         groups: {type: array, items: {$ref: '#/components/schemas/LostGroup'}}
         copied_node_ids: {$ref: '#/components/schemas/Names'}
         outdated_node_ids: {$ref: '#/components/schemas/Names'}
+        removed_node_ids: {$ref: '#/components/schemas/Names'}
         consequences: {type: array, items: {type: string}}
         warnings: {type: array, items: {type: string}}

@@ -51,6 +51,10 @@ final class TestTraffic {
 
     /** Checks that the feed's live calls are exactly the owners' calls, and ends them and every phone's leg. */
     void verifyAndEndCalls() {
+        verifyAndEndCalls(cluster.gatewayIds);
+    }
+
+    void verifyAndEndCalls(List<String> gatewayIds) {
         cluster.simulation.runFor(10 * TestCluster.SECOND);
         List<CallState> liveCalls = cluster.readLiveCalls("gateway-1");
         assertThat(cluster.readStatus().nodes().stream()
@@ -69,7 +73,7 @@ final class TestTraffic {
         cluster.simulation.runFor(5 * TestCluster.SECOND);
         assertThat(cluster.trunk.getLegs()).extracting(TrunkLeg::getDirective).isEmpty();
         List<Event> events = cluster.readFeed("gateway-1");
-        for (String gatewayId : cluster.gatewayIds) {
+        for (String gatewayId : gatewayIds) {
             assertThat(cluster.readLiveCalls(gatewayId)).isEmpty();
             assertThat(cluster.readFeed(gatewayId).equals(events))
                     .as("%s has the same events", gatewayId)

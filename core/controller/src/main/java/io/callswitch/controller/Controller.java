@@ -1,6 +1,7 @@
 package io.callswitch.controller;
 
 import io.callswitch.controller.health.HealthMonitor;
+import io.callswitch.controller.proto.ControllerChange;
 import io.callswitch.controller.proto.ControllerMessage;
 import io.callswitch.controller.proto.ControllerState;
 import io.callswitch.controller.proto.Member;
@@ -73,7 +74,9 @@ public final class Controller implements ClusterView {
                 environment.scheduler(),
                 replication,
                 replica::getState,
-                queryFactory -> new ReportCollector(environment, replication, replica, settings, queryFactory));
+                queryFactory -> new ReportCollector(environment, replication, replica, settings, queryFactory),
+                (edit, callback) -> submitter.submitChange(
+                        state -> ControllerChange.newBuilder().setTopology(edit.apply(state.getTopology())), callback));
         sites = new SiteMonitor(environment, replication);
         health = new HealthMonitor(
                 environment,

@@ -1,5 +1,6 @@
 package io.callswitch.controller.recovery;
 
+import io.callswitch.controller.LostSites;
 import io.callswitch.controller.ReportCollector;
 import io.callswitch.controller.SwitchMajority;
 import io.callswitch.controller.proto.ControllerChange;
@@ -7,6 +8,7 @@ import io.callswitch.controller.proto.ControllerMessage;
 import io.callswitch.controller.proto.ControllerState;
 import io.callswitch.controller.proto.NodeReport;
 import io.callswitch.controller.proto.RecoveryQuery;
+import io.callswitch.controller.proto.Topology;
 import io.callswitch.protocol.ErrorCode;
 import io.callswitch.protocol.Groups;
 import io.callswitch.protocol.Result;
@@ -20,11 +22,13 @@ import io.callswitch.replication.proto.StorageReport;
 import io.callswitch.runtime.Scheduler;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongFunction;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -40,6 +44,7 @@ public final class ClusterRecovery {
     private final Replication replication;
     private final Supplier<ControllerState> state;
     private final ReportCollector collector;
+    private final BiConsumer<UnaryOperator<Topology>, Consumer<Result<Long>>> topologyChanger;
     private Consumer<StorageReport.Builder> feedReporter = _ -> {};
 
     /** What the running recovery asks every node to reserve. */
@@ -52,7 +57,9 @@ public final class ClusterRecovery {
             Scheduler scheduler,
             Replication replication,
             Supplier<ControllerState> state,
-            Function<LongFunction<ControllerMessage.Builder>, ReportCollector> collectorFactory) {
+            Function<LongFunction<ControllerMessage.Builder>, ReportCollector> collectorFactory,
+            BiConsumer<UnaryOperator<Topology>, Consumer<Result<Long>>> topologyChanger) {
+        this.topologyChanger = topologyChanger;
         this.scheduler = scheduler;
         this.replication = replication;
         this.groups = replication.getRecovery();
@@ -73,12 +80,34 @@ public final class ClusterRecovery {
 
     /** Inspects every reachable node, and changes nothing. A {@code forced} plan also has the groups that seem intact. */
     public void readPlan(boolean forced, Consumer<RecoveryPlan> callback) {
-        collectReports(members -> callback.accept(members.createPlan(forced)));
+        readPlan(forced, LostSites.NONE, callback);
+    }
+
+    public void readPlan(boolean forced, LostSites lostSites, Consumer<RecoveryPlan> callback) {
+        collectReports(lostSites, members -> callback.accept(members.createPlan(forced)));
     }
 
     /** Recovers the groups of the plan {@code planId}, unless the plan has changed. Succeeds too if every group is known to be intact. */
     public void executePlan(String planId, boolean forced, Consumer<Result<RecoveryPlan>> callback) {
-        collectReports(members -> {
+        executePlan(planId, forced, LostSites.NONE, callback);
+    }
+
+    /** Also starts the removal of {@code lostSites}. That needs the recovered controller, so after a crash a plan may have no other step. */
+    public void executePlan(
+            String planId, boolean forced, LostSites lostSites, Consumer<Result<RecoveryPlan>> callback) {
+        recoverGroups(planId, forced, lostSites, result -> {
+            if (result instanceof Result.Success<RecoveryPlan>(RecoveryPlan plan)
+                    && !plan.removedNodeIds().isEmpty()) {
+                topologyChanger.accept(lostSites::startRemoval, removal -> callback.accept(removal.map(_ -> plan)));
+            } else {
+                callback.accept(result);
+            }
+        });
+    }
+
+    private void recoverGroups(
+            String planId, boolean forced, LostSites lostSites, Consumer<Result<RecoveryPlan>> callback) {
+        collectReports(lostSites, members -> {
             Map<String, NodeReport> reports = members.reports();
             RecoveryPlan plan = members.createPlan(forced);
             var lastGeneration = new Generation(reports.values().stream()
@@ -110,7 +139,7 @@ public final class ClusterRecovery {
                         .setOwnerId(scheduler.getRandom().nextLong())
                         .build();
                 reservation = requested;
-                collectReports(votes -> {
+                collectReports(lostSites, votes -> {
                     reservation = null;
                     callback.accept(seedGroups(planId, votes.createPlan(forced), requested, votes));
                 });
@@ -120,7 +149,7 @@ public final class ClusterRecovery {
 
     /** Opens the copied data directories as they are, and passes the ids of their nodes. No data is discarded. */
     public void confirmMove(Consumer<Result<List<String>>> callback) {
-        collectReports(members -> {
+        collectReports(LostSites.NONE, members -> {
             Map<String, NodeReport> reports = members.reports();
             List<String> copiedNodeIds = RecoveryPlanner.findNodeIds(reports, StorageReport::getUnconfirmedCopy);
             List<String> outdatedNodeIds =
@@ -239,8 +268,10 @@ public final class ClusterRecovery {
         }
     }
 
-    private void collectReports(Consumer<MemberReports> callback) {
-        collectCompleteReports(scheduler.getMonotonicMicros() + FEED_READ_TIMEOUT_MICROS, callback);
+    private void collectReports(LostSites lostSites, Consumer<MemberReports> callback) {
+        collectCompleteReports(
+                scheduler.getMonotonicMicros() + FEED_READ_TIMEOUT_MICROS,
+                members -> callback.accept(members.removeSites(lostSites)));
     }
 
     private void collectCompleteReports(long deadlineMicros, Consumer<MemberReports> callback) {

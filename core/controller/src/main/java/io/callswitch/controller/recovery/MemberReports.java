@@ -1,5 +1,6 @@
 package io.callswitch.controller.recovery;
 
+import io.callswitch.controller.LostSites;
 import io.callswitch.controller.Topologies;
 import io.callswitch.controller.proto.ControllerState;
 import io.callswitch.controller.proto.NodeReport;
@@ -14,11 +15,13 @@ import org.jspecify.annotations.Nullable;
 /**
  * The newest topology that any answering node has, and the reports of its members.
  *
+ * @param removedNodeIds the members of lost sites, which {@code topology} marks as being removed
  * @param blocker why this node cannot decide anything from them, or null
  */
 record MemberReports(
         Topology topology,
         Map<String, NodeReport> reports,
+        List<String> removedNodeIds,
         @Nullable String blocker) {
     static MemberReports selectNewest(ControllerState localState, Map<String, NodeReport> answers) {
         var newest = answers.entrySet().stream()
@@ -36,15 +39,23 @@ record MemberReports(
         return new MemberReports(
                 topology,
                 reports,
+                List.of(),
                 newest.filter(_ -> incomplete)
                         .map(answer -> "This node has missed changes of the cluster. Send the request to "
                                 + answer.getKey() + ".")
                         .orElse(null));
     }
 
+    MemberReports removeSites(LostSites sites) {
+        String problem = blocker != null ? blocker : sites.findBlocker(topology, reports.keySet());
+        return problem != null
+                ? new MemberReports(topology, reports, List.of(), problem)
+                : new MemberReports(sites.startRemoval(topology), reports, sites.listNodeIds(topology), null);
+    }
+
     RecoveryPlan createPlan(boolean forced) {
         return blocker == null
-                ? RecoveryPlanner.createPlan(topology, reports, forced)
+                ? RecoveryPlanner.createPlan(topology, reports, forced).withRemovedNodes(removedNodeIds)
                 : new RecoveryPlan(List.of(), List.of(), List.of(), List.of(blocker));
     }
 }

@@ -14,15 +14,29 @@ import java.util.List;
  * @param copiedNodeIds the nodes that keep their replicas closed, because their data directories are copies
  * @param outdatedNodeIds those of {@code copiedNodeIds} of which another node has seen a later state
  * @param warnings what the operator should know or do first
+ * @param removedNodeIds the members in the sites that the operator has named as lost
  */
 public record RecoveryPlan(
-        List<LostGroup> groups, List<String> copiedNodeIds, List<String> outdatedNodeIds, List<String> warnings) {
+        List<LostGroup> groups,
+        List<String> copiedNodeIds,
+        List<String> outdatedNodeIds,
+        List<String> warnings,
+        List<String> removedNodeIds) {
+    public RecoveryPlan(
+            List<LostGroup> groups, List<String> copiedNodeIds, List<String> outdatedNodeIds, List<String> warnings) {
+        this(groups, copiedNodeIds, outdatedNodeIds, warnings, List.of());
+    }
+
+    RecoveryPlan withRemovedNodes(List<String> nodeIds) {
+        return new RecoveryPlan(groups, copiedNodeIds, outdatedNodeIds, warnings, nodeIds);
+    }
+
     /**
      * Returns an id that changes with each recovery, and with the groups, their seeds or the seeds' content. The seed of a
      * group that may be serving does not count.
      */
     public String getId() {
-        long hash = 0;
+        long hash = removedNodeIds.isEmpty() ? 0 : removedNodeIds.hashCode();
         for (LostGroup group : groups) {
             hash = 31 * (31 * hash + group.groupId()) + group.cause().getNumber();
             // With generation 0, the id equals that of release 0.2.0.
@@ -39,6 +53,11 @@ public record RecoveryPlan(
         List<String> consequences = new ArrayList<>();
         for (LostGroup group : groups) {
             consequences.addAll(group.describeConsequences());
+        }
+        if (!removedNodeIds.isEmpty()) {
+            consequences.add(
+                    "Nodes: " + String.join(", ", removedNodeIds)
+                            + " are removed for good. If they still run behind a partition, they serve as a second cluster until they reach this one.");
         }
         return consequences.stream().distinct().toList();
     }

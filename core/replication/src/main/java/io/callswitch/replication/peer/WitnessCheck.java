@@ -19,6 +19,9 @@ public final class WitnessCheck {
     /** A node that cannot open all its groups waits this many timeouts for further witnesses, or for leaders. */
     private static final int PARTIAL_START_TIMEOUT_COUNT = 3;
 
+    /** After this many, any peer of its cluster is enough, since only started nodes can recover from the loss of all other sites. */
+    private static final int MINORITY_START_TIMEOUT_COUNT = 10;
+
     private final String localNodeId;
     private final Storage storage;
     private final PeerTable peers;
@@ -204,7 +207,8 @@ public final class WitnessCheck {
         // The others need a started node for its verified groups, for their majority of nodes, or for a recovery.
         boolean required = quorums.hasReachedAnyQuorum()
                 || 2 * unansweredCount <= peers.getPeers().size()
-                || recovery.isOutdated();
+                || recovery.isOutdated()
+                || (hasRelatedPeer && elapsedTicks >= (long) MINORITY_START_TIMEOUT_COUNT * timeoutTicks);
         if (!isForeign()
                 && ((verified && !recovery.isOutdated())
                         || (required && elapsedTicks >= (long) PARTIAL_START_TIMEOUT_COUNT * timeoutTicks))) {

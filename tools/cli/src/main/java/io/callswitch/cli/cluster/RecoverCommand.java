@@ -4,13 +4,18 @@ import io.callswitch.cli.support.CommandException;
 import io.callswitch.cli.support.ConnectionOptions;
 import io.callswitch.cli.support.Output;
 import io.callswitch.client.CallswitchClient;
+import io.netty.handler.codec.http.QueryStringEncoder;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import tools.jackson.databind.JsonNode;
@@ -20,7 +25,7 @@ import tools.jackson.databind.JsonNode;
         name = "recover",
         description = {
             "Recover the shards, feed or controller whose majority of disks is lost, or restored from copies.",
-            "First start every node, with an empty data directory if its disk is lost.",
+            "First start every node, with an empty data directory if its disk is lost, or name its site as lost.",
             "Without --yes it prints what may be lost, changes nothing, and exits with 1 if there is anything to do."
         })
 public final class RecoverCommand implements Callable<Integer> {
@@ -47,6 +52,13 @@ public final class RecoverCommand implements Callable<Integer> {
                     "Confirm that each copied data directory was copied after its node's last run. Nothing is lost then.")
     private boolean moved;
 
+    @Option(
+            names = "--lost-site",
+            paramLabel = "NAME",
+            showDefaultValue = Visibility.NEVER,
+            description = "A site that is lost for good. Its nodes need not run, and are removed. Repeat it for each.")
+    private List<String> lostSites = new ArrayList<>();
+
     @Mixin
     private ConnectionOptions connection;
 
@@ -55,19 +67,21 @@ public final class RecoverCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws InterruptedException {
-        if (moved && (forced || planId != null)) {
-            throw new CommandException("--moved cannot be combined with --force or --plan.");
+        if (moved && (forced || planId != null || !lostSites.isEmpty())) {
+            throw new CommandException("--moved cannot be combined with --force, --plan or --lost-site.");
         }
         try (CallswitchClient client = connection.createClient()) {
             if (moved) {
                 confirmMove(client);
                 return 0;
             }
-            JsonNode plan =
-                    client.sendRequest("GET", PATH + "?force=" + forced, null).join();
+            var query = new QueryStringEncoder(PATH);
+            query.addParam("force", Boolean.toString(forced));
+            lostSites.forEach(site -> query.addParam("lost_site", site));
+            JsonNode plan = client.sendRequest("GET", query.toString(), null).join();
             printPlan(plan);
             String currentPlanId = plan.path("plan_id").asString();
-            if (plan.path("groups").isEmpty()) {
+            if (plan.path("groups").isEmpty() && plan.path("removed_node_ids").isEmpty()) {
                 if (planId != null && !planId.equals(currentPlanId)) {
                     throw new CommandException("--plan " + planId + " is not the current plan. Nothing was recovered.");
                 }
@@ -78,14 +92,23 @@ public final class RecoverCommand implements Callable<Integer> {
             }
             if (!confirmed) {
                 output.printProgress("Nothing was changed. To accept this loss: callswitch recover --yes --plan "
-                        + currentPlanId + (forced ? " --force" : ""));
+                        + currentPlanId + (forced ? " --force" : "")
+                        + lostSites.stream()
+                                .map(site -> " --lost-site '" + site + "'")
+                                .collect(Collectors.joining()));
                 return 1;
             }
-            client.sendRequest(
-                            "POST",
-                            PATH,
-                            Map.of("force", forced, "plan_id", Objects.requireNonNullElse(planId, currentPlanId)))
-                    .join();
+            Map<String, Object> confirmation = new HashMap<>(
+                    Map.of("force", forced, "plan_id", Objects.requireNonNullElse(planId, currentPlanId)));
+            if (!lostSites.isEmpty()) {
+                confirmation.put("lost_sites", lostSites);
+            }
+            JsonNode removedNodeIds =
+                    client.sendRequest("POST", PATH, confirmation).join().path("removed_node_ids");
+            if (!removedNodeIds.isEmpty()) {
+                removedNodeIds.forEach(nodeId -> connection.excludeNode(nodeId.asString()));
+                RemoveNodeCommand.updateClusterFile(connection, output);
+            }
             waitUntilServing(client);
             output.printProgress(
                     "Recovered. Every replica is rebuilt once 'callswitch status' shows every node as online.");
@@ -119,8 +142,8 @@ public final class RecoverCommand implements Callable<Integer> {
             output.printLine("");
             output.printLine(
                     "Each group continues from its seed, the most advanced surviving replica. Later entries are lost:");
-            plan.path("consequences").forEach(consequence -> output.printLine("- " + consequence.asString()));
         }
+        plan.path("consequences").forEach(consequence -> output.printLine("- " + consequence.asString()));
         if (!plan.path("outdated_node_ids").isEmpty()) {
             output.printLine("The data directories of " + Output.formatValue(plan.path("outdated_node_ids"))
                     + " are copies, of which another node has seen a later state.");

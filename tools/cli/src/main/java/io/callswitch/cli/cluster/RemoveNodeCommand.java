@@ -34,19 +34,20 @@ public final class RemoveNodeCommand implements Runnable {
         try (CallswitchClient client = connection.createClient(TIMEOUT)) {
             JsonNode result = output.waitWithProgress(
                     client.getAdministration().removeNode(nodeId), () -> StatusCommand.describeNode(client, nodeId));
-            updateClusterFile();
+            updateClusterFile(connection, output);
             output.printResult(result, nodeId + " is removed. Stop its process and delete its directory.");
         } catch (CompletionException exception) {
             // A removal continues after its command is interrupted, and then only the cluster file lists the node.
             if (exception.getCause() instanceof CallswitchException cause
                     && cause.getCode().equals("node_not_found")) {
-                updateClusterFile();
+                updateClusterFile(connection, output);
             }
             throw exception;
         }
     }
 
-    private void updateClusterFile() {
+    /** Writes the cluster file and the trunks' files without the nodes that {@code connection} excludes. */
+    static void updateClusterFile(ConnectionOptions connection, Output output) {
         if (connection.usesClusterFile()) {
             connection.readCluster().write(connection.getClusterFile());
             TrunkFiles.updateNodes(connection.getClusterFile(), output);

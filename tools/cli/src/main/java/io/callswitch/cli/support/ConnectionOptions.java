@@ -7,8 +7,10 @@ import io.callswitch.server.config.NodeRole;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Mixin;
@@ -51,7 +53,7 @@ public final class ConnectionOptions {
             description = "The certificate authority to trust with --url.")
     private @Nullable Path caCertificate;
 
-    private String excludedNodeId = "";
+    private final Set<String> excludedNodeIds = new HashSet<>();
     private boolean clusterFileRequired;
 
     /** Ignores {@code CALLSWITCH_URL}, for a command that changes the cluster file and so must reach that file's cluster. */
@@ -61,13 +63,13 @@ public final class ConnectionOptions {
 
     /** Leaves out a node that is not yet, or soon no longer, a member. */
     public void excludeNode(String nodeId) {
-        excludedNodeId = nodeId;
+        excludedNodeIds.add(nodeId);
     }
 
     public ClusterFile readCluster() {
         ClusterFile cluster = ClusterFile.read(getClusterFile());
         return cluster.withNodes(cluster.nodes().stream()
-                .filter(node -> !node.id().equals(excludedNodeId))
+                .filter(node -> !excludedNodeIds.contains(node.id()))
                 .toList());
     }
 
