@@ -37,6 +37,9 @@ public interface ReplicatedLog {
      */
     void confirmLeadership(Consumer<Boolean> callback);
 
+    /** Announces the commit of the last proposed entry to every voter at once, and not with the next entry. Only a leader does. */
+    void requestPromptCommit();
+
     /** Reads about {@code maxBytes} of applied entries from {@code firstIndex}; none if that index is compacted. */
     void readAppliedEntries(long firstIndex, int maxBytes, Consumer<List<LogEntry>> callback);
 

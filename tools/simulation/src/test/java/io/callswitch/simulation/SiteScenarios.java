@@ -1,9 +1,11 @@
 package io.callswitch.simulation;
 
 import io.callswitch.protocol.proto.CommandResult;
+import io.callswitch.protocol.proto.PublicationMessage;
 import io.callswitch.protocol.proto.Role;
 import io.callswitch.simulation.cluster.ClusterLayout;
 import io.callswitch.simulation.cluster.SimulatedNode;
+import io.callswitch.testkit.MessageInterceptor;
 import java.util.List;
 
 /** Sequences of faults that random seeds reach too rarely. Each throws if a promise is violated. */
@@ -32,6 +34,24 @@ public final class SiteScenarios {
         }
     }
 
+    /** A follower votes on a join while the feed lacks the last event of its source. */
+    public static void joinWhileTheSourcesEventsAreDelayed(long seed) {
+        try (var scenario = new Scenario(seed, ClusterLayout.createThreeSites())) {
+            String sourceId = createCallInWest(scenario);
+            String targetId = createCall(scenario, ClusterLayout.EAST);
+            scenario.getEvents();
+            MessageInterceptor blocker = envelope -> !(envelope.message() instanceof PublicationMessage)
+                    || envelope.senderId().equals("switch-1")
+                    || envelope.senderId().startsWith("gateway");
+            scenario.simulation.getNetwork().addInterceptor(blocker);
+            setAttribute(scenario, sourceId);
+            scenario.client.runUntilIdle();
+            scenario.joinCalls(targetId, "conference", sourceId);
+            scenario.simulation.runFor(1_000_000);
+            scenario.simulation.getNetwork().removeInterceptor(blocker);
+        }
+    }
+
     /** The feed's leader sends an entry to one voter, neither syncs it, and all nodes but that voter's learner lose power. */
     public static void loseFeedEntryThatOneVoterReceived(long seed) {
         ClusterLayout layout =
@@ -54,8 +74,12 @@ public final class SiteScenarios {
     /** Waits until the feed is led from central, and returns a call whose owner is in west. */
     static String createCallInWest(Scenario scenario) {
         scenario.simulation.runFor(8_000_000);
+        return createCall(scenario, ClusterLayout.WEST);
+    }
+
+    static String createCall(Scenario scenario, String site) {
         CommandResult call = scenario.createCall("");
-        while (!scenario.getOwner(call.getCallId()).getSite().equals(ClusterLayout.WEST)) {
+        while (!scenario.getOwner(call.getCallId()).getSite().equals(site)) {
             call = scenario.createCall("");
         }
         return call.getCallId();

@@ -5,9 +5,11 @@ import static io.callswitch.simulation.cluster.ClusterLayout.EAST;
 import static io.callswitch.simulation.cluster.ClusterLayout.WEST;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.callswitch.protocol.proto.Event;
 import io.callswitch.protocol.proto.EventType;
 import io.callswitch.protocol.proto.PublicationMessage;
 import io.callswitch.protocol.proto.Role;
+import io.callswitch.shard.proto.JoinBatch;
 import io.callswitch.simulation.cluster.ClusterLayout;
 import io.callswitch.simulation.cluster.SimulatedNode;
 import io.callswitch.testkit.SimulatedMachine;
@@ -79,6 +81,31 @@ class SiteScenariosTest {
             }
             assertThat(scenario.simulation.getCounterTotals().get("relay_timeouts"))
                     .isZero();
+        }
+    }
+
+    /** The owner's vote would take 70 ms for the messages and 45 ms for its commit, and the decision takes 30 ms more. */
+    @Test
+    void followerVotesOnAJoinFromTheCoordinatorsSite() {
+        try (var scenario = new Scenario(1, ClusterLayout.createThreeSites())) {
+            String sourceId = SiteScenarios.createCallInWest(scenario);
+            String targetId = SiteScenarios.createCall(scenario, EAST);
+            scenario.network.moveToSite(EAST);
+            SiteScenarios.setAttribute(scenario, sourceId);
+            scenario.getEvents();
+            List<Long> prepareMicros = new ArrayList<>();
+            scenario.simulation.getNetwork().addInterceptor(envelope -> {
+                if (envelope.message() instanceof JoinBatch
+                        && envelope.senderId().equals("switch-1")) {
+                    prepareMicros.add(SimulatedMachine.WALL_ORIGIN_MICROS + scenario.simulation.getNowMicros());
+                }
+                return true;
+            });
+
+            scenario.joinCalls(targetId, "conference", sourceId);
+
+            Event joined = scenario.getEvents(EventType.CALL_JOINED).getFirst();
+            assertThat(joined.getTimeMicros() - prepareMicros.getFirst()).isBetween(70_000L, 90_000L);
         }
     }
 

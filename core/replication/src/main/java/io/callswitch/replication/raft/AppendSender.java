@@ -42,6 +42,11 @@ public final class AppendSender {
             return 0;
         }
 
+        /** Returns whether the member should learn of the next commit at once. */
+        default boolean hasPromptEntry() {
+            return false;
+        }
+
         default void onAppendAdded(Append append) {}
     }
 
@@ -107,7 +112,7 @@ public final class AppendSender {
     public void flush() {
         sendPendingEntries();
         flushProbe();
-        if (peer.needsPromptCommits()) {
+        if (peer.needsPromptCommits() || source.hasPromptEntry()) {
             announceCommits();
         } else {
             group.getPacing().offerCommitAnnouncement(commitAnnouncement);

@@ -43,6 +43,10 @@ final class Leader implements Role {
 
     private long syncedIndex;
     private long unappliedBytes;
+
+    /** Until this index is committed, each sync is announced to every voter. */
+    private long promptIndex;
+
     private long previousTickCommitIndex;
 
     /** The commit index of one to two ticks ago, which a member that keeps up has acknowledged. */
@@ -114,6 +118,14 @@ final class Leader implements Role {
         group.requestFlush();
     }
 
+    void requestPromptCommit() {
+        promptIndex = log.getLastIndex();
+    }
+
+    boolean hasPromptEntry() {
+        return promptIndex > log.getCommitIndex();
+    }
+
     void transferLeadership(String nodeId) {
         transfer.start(nodeId);
     }
@@ -181,7 +193,7 @@ final class Leader implements Role {
             syncedIndex = index;
             if (index > log.getCommitIndex()) {
                 advanceCommitIndex();
-                if (replicators.hasPromptVoter()) {
+                if (hasPromptEntry() || replicators.hasPromptVoter()) {
                     group.requestFlush();
                 } else {
                     pacing.offerCommitAnnouncement(group::requestFlush);

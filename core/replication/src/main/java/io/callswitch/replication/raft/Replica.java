@@ -349,6 +349,13 @@ final class Replica implements ReplicatedLog {
     }
 
     @Override
+    public void requestPromptCommit() {
+        if (role instanceof Leader leader) {
+            leader.requestPromptCommit();
+        }
+    }
+
+    @Override
     public void readAppliedEntries(long firstIndex, int maxBytes, Consumer<List<LogEntry>> callback) {
         applier.readAppliedEntries(firstIndex, maxBytes, callback);
     }

@@ -167,6 +167,11 @@ public final class Replicator implements AppendSender.Source {
         return voter ? leader.getConditionalCommitIndex() : 0;
     }
 
+    @Override
+    public boolean hasPromptEntry() {
+        return leader.hasPromptEntry();
+    }
+
     private void stopSnapshot() {
         if (snapshotSender != null) {
             snapshotSender.stop();

@@ -124,6 +124,11 @@ public final class ShardLog {
         link.postToCore(() -> proxy.readSnapshot(link.callOnLoop(callback)));
     }
 
+    /** See {@link ReplicatedLog#requestPromptCommit}. */
+    public void requestPromptCommit() {
+        link.postToCore(proxy::requestPromptCommit);
+    }
+
     public void requestSnapshot() {
         link.postToCore(proxy::requestSnapshot);
     }

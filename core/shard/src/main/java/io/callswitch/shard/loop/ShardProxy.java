@@ -220,6 +220,10 @@ public final class ShardProxy implements StateMachine {
         }
     }
 
+    void requestPromptCommit() {
+        log.requestPromptCommit();
+    }
+
     void requestSnapshot() {
         log.requestSnapshot();
     }

@@ -77,6 +77,7 @@ public final class OwnerCounters {
         CORRECTED_BILLS("Estimated bills that were corrected after their trunk returned."),
         CALLS_LOST("Calls that were closed because a recovery lost some of their entries."),
         DIRECTIVE_RESENDS("Directives that were not acknowledged in time."),
+        FOLLOWER_VOTES("Votes on joins that a follower sent from the coordinator's site."),
         PUBLICATION_REWINDS("Times that the feed asked for earlier events.");
 
         private final String help;

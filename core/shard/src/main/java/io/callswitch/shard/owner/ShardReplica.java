@@ -2,15 +2,16 @@ package io.callswitch.shard.owner;
 
 import com.google.protobuf.ByteString;
 import io.callswitch.protocol.Groups;
-import io.callswitch.protocol.Sites;
 import io.callswitch.protocol.proto.ShardProgress;
 import io.callswitch.replication.StateMachine;
 import io.callswitch.shard.loop.ShardLog;
+import io.callswitch.shard.owner.join.JoinParticipant;
 import io.callswitch.shard.proto.CallRead;
 import io.callswitch.shard.publication.FollowerPublisher;
 import io.callswitch.shard.recovery.PublicationIndexes;
 import io.callswitch.shard.state.CallRecord;
 import io.callswitch.shard.state.CallTable;
+import io.callswitch.shard.state.Lock;
 import io.callswitch.shard.state.ShardState;
 import io.callswitch.shard.state.WireEntry;
 import java.util.function.Supplier;
@@ -27,6 +28,7 @@ public final class ShardReplica implements StateMachine {
 
     private @Nullable ShardOwner owner;
     private @Nullable FollowerPublisher followerPublisher;
+    private boolean followsDistantOwner;
     private long capturedEventIndex;
 
     /** A term in which the shard is not recovering, so that deferring an entry reads nothing of the state. */
@@ -62,7 +64,8 @@ public final class ShardReplica implements StateMachine {
     /** Runs once a tick. */
     public void checkTimeout(long nowMicros) {
         deferredEntries.checkTimeout(nowMicros);
-        if (!shouldPublishAsFollower()) {
+        followsDistantOwner = isOwnerDistant();
+        if (!followsDistantOwner || !isInSiteOfLeader(Groups.FEED)) {
             followerPublisher = null;
         } else if (followerPublisher == null) {
             long lastEventIndex = applyDeferredEntries().getBacklog().getLastEventIndex();
@@ -98,12 +101,7 @@ public final class ShardReplica implements StateMachine {
         if (owner != null) {
             owner.commitEntry(index, publicationIndex, payload);
         } else {
-            if (recovering) {
-                followerPublisher = null;
-            } else if (followerPublisher != null) {
-                followerPublisher.publishEntry(publicationIndex, WireEntry.wrapPayload(payload));
-            }
-            deferredEntries.addEntry(publicationIndex, payload);
+            followEntry(publicationIndex, payload, recovering);
         }
         if (recovering && !applyDeferredEntries().getGenerations().isRecovering(term)) {
             // The log lacks the lost entries, so a recovered feed must not be rebuilt from it as if it were complete.
@@ -161,15 +159,37 @@ public final class ShardReplica implements StateMachine {
         listener.onReplicaRemoved(log.getGroupId());
     }
 
-    private boolean shouldPublishAsFollower() {
+    /** Acts on a commit where that saves a round trip to the owner: it publishes near the feed's leader, and votes near a join's coordinator. */
+    private void followEntry(long publicationIndex, ByteString payload, boolean recovering) {
+        deferredEntries.addEntry(publicationIndex, payload);
+        if (recovering || !followsDistantOwner) {
+            followerPublisher = null;
+            return;
+        }
+        WireEntry entry = WireEntry.wrapPayload(payload);
+        if (followerPublisher != null) {
+            followerPublisher.publishEntry(publicationIndex, entry);
+        }
+        if (entry.getJoinStep() instanceof Lock lock
+                && isInSiteOfLeader(lock.transaction().shard())) {
+            node.incrementCounter(OwnerCounters.Name.FOLLOWER_VOTES);
+            JoinParticipant.sendFollowerVote(node.joins(), applyDeferredEntries(), lock);
+        }
+    }
+
+    private boolean isOwnerDistant() {
         String ownerId = node.replication().getLeaderId(log.getGroupId());
-        Sites sites = node.cluster().getSites();
         return owner == null
                 && ownerId != null
-                && sites.isDistant(ownerId)
-                && sites.isInSiteOf(node.nodeId(), node.replication().getLeaderId(Groups.FEED))
+                && node.cluster().getSites().isDistant(ownerId)
                 && log.isCaughtUp()
                 && node.formats().canWriteFormat4();
+    }
+
+    private boolean isInSiteOfLeader(int groupId) {
+        return node.cluster()
+                .getSites()
+                .isInSiteOf(node.nodeId(), node.replication().getLeaderId(groupId));
     }
 
     /** Keeps the node's index of replicas and owners. */

@@ -48,10 +48,16 @@ public final class BugHooks {
 
     /** Turns the question about an old lock into an abort that the participant sends to itself. */
     public static JoinMessage abortOwnLock(JoinMessage message) {
-        var inquiry = (Inquiry) message;
-        return isActive(PlantedBug.UNLOCK_JOIN_SOURCE_ON_TIMER)
+        return isActive(PlantedBug.UNLOCK_JOIN_SOURCE_ON_TIMER) && message instanceof Inquiry inquiry
                 ? new Abort(inquiry.senderShard(), inquiry.transaction())
-                : inquiry;
+                : message;
+    }
+
+    /** Gives a follower's vote the event index of a state that lacks the deferred entries. */
+    public static JoinMessage forgetLastEvent(JoinMessage message) {
+        return isActive(PlantedBug.VOTE_WITH_EARLIER_EVENT_INDEX) && message instanceof JoinMessage.Prepared vote
+                ? new JoinMessage.Prepared(vote.transaction(), vote.senderShard(), vote.source(), vote.inheritance(), 1)
+                : message;
     }
 
     public static long skipSegmentSync(long offset) {

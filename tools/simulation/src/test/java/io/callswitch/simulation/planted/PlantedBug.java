@@ -66,6 +66,10 @@ public enum PlantedBug {
             SiteScenarios::loseOwnerBeforeItsSync,
             Site.afterCall("replication.raft.AppendSender", "needsPromptCommits", "recordPromptFollower"),
             Site.afterCall("replication.raft.AppendSender", "getConditionalCommitIndex", "assumeOwnerSynced")),
+    VOTE_WITH_EARLIER_EVENT_INDEX(
+            "JOIN_BEFORE_SOURCE",
+            SiteScenarios::joinWhileTheSourcesEventsAreDelayed,
+            Site.beforeCall("shard.owner.join.JoinParticipant", "sendToOwner", "forgetLastEvent")),
     RELAY_BEFORE_FEED_COMMIT(
             "conflicts with the local log|different events",
             SiteScenarios::loseFeedEntryThatOneVoterReceived,

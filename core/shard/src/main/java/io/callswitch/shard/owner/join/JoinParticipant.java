@@ -45,6 +45,10 @@ import java.util.Set;
  *
  * <p><b>A resend to the successor finds its outcome.</b> Commands wait for the lock before they store one, so the inheritance
  * that is exported under the lock is final.
+ *
+ * <p><b>Any replica may vote.</b> A vote on an active source is a function of the state at its lock's entry, and needs only that this entry
+ * is committed. A follower in the coordinator's site knows that a round trip earlier than the owner's vote could arrive, so it votes too,
+ * from its applied state. The coordinator takes the first vote, and treats the second like any repeated one.
  */
 public final class JoinParticipant {
     private final SwitchContext node;
@@ -70,6 +74,12 @@ public final class JoinParticipant {
         return proposer.isForgotten(sourceId)
                 ? new Problem(ErrorCode.INVALID_STATE, "other_call_id " + sourceId + " is closed and no longer stored.")
                 : Failures.createNotFound(sourceId);
+    }
+
+    /** Votes from a follower whose {@code state} ends with the entry of {@code lock}. */
+    public static void sendFollowerVote(JoinChannel channel, ShardState state, Lock lock) {
+        WireCall source = state.getCalls().getCall(lock.callNumber()).wrapState();
+        channel.sendToOwner(createVote(state, lock.transaction(), source));
     }
 
     public void handlePrepare(String senderId, Prepare prepare) {
@@ -111,6 +121,19 @@ public final class JoinParticipant {
                 sendInquiry(lock);
             }
         });
+    }
+
+    private static Prepared createVote(ShardState state, TransactionId transaction, WireCall source) {
+        ByteString inheritance = source.isActive()
+                ? state.getInheritedOutcomes()
+                        .exportInheritance(state.getCalls().getCall(source.getNumber()))
+                : ByteString.EMPTY;
+        return new Prepared(
+                transaction,
+                state.getShard(),
+                source.toByteString(),
+                inheritance,
+                state.getBacklog().getLastEventIndex());
     }
 
     private void sendInquiry(Lock lock) {
@@ -168,7 +191,7 @@ public final class JoinParticipant {
                 // The view stays valid, because none of the entries that the callback waits for patches its array.
                 proposer.runAfterProposals(applied -> {
                     if (applied) {
-                        sendPrepared(source);
+                        node.joins().sendToNode(senderId, createVote(state, transaction, source));
                     }
                 });
             }
@@ -194,23 +217,10 @@ public final class JoinParticipant {
             var lock = new Lock(transaction, source.getNumber(), prepare.startedAtMicros());
             locks.addLock(lock);
             proposer.proposeEntry(Transition.EMPTY, null, lock);
+            if (node.cluster().getSites().isDistant(senderId)) {
+                proposer.requestPromptCommit();
+            }
             return true;
-        }
-
-        private void sendPrepared(WireCall source) {
-            ByteString inheritance = source.isActive()
-                    ? state.getInheritedOutcomes()
-                            .exportInheritance(state.getCalls().getCall(source.getNumber()))
-                    : ByteString.EMPTY;
-            node.joins()
-                    .sendToNode(
-                            senderId,
-                            new Prepared(
-                                    transaction,
-                                    state.getShard(),
-                                    source.toByteString(),
-                                    inheritance,
-                                    state.getBacklog().getLastEventIndex()));
         }
 
         private void sendFailure(Problem failure) {

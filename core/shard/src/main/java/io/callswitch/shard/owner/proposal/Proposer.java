@@ -336,6 +336,11 @@ public final class Proposer implements CallContext {
         node.incrementCounter(Name.ENTRIES);
     }
 
+    /** Lets every follower learn of the commit of the last entry at once. */
+    public void requestPromptCommit() {
+        log.requestPromptCommit();
+    }
+
     private Bookkeeping takeBookkeeping() {
         if (watermarks.needsSave()) {
             getCleanup().addAllTrunkProgress(watermarks.takeUnsavedRecords());
