@@ -10,6 +10,7 @@ import io.callswitch.server.monitoring.Logging;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.slf4j.event.Level;
 
 /** The process of the phone simulator. */
@@ -34,7 +35,9 @@ public final class PhonesMain {
                         trunk.getScheduler(),
                         trunk.getNetwork(),
                         trunk.getSwitchNodeIds(),
-                        TrunkSettings.createDefault(),
+                        TrunkSettings.createDefault()
+                                .withSite(Objects.requireNonNullElse(config.site(), "")
+                                        .strip()),
                         observer));
         ProcessLifecycle.runUntilTerminated(trunk::close);
     }

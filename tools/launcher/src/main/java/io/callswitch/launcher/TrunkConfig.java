@@ -24,7 +24,8 @@ record TrunkConfig(
         @Nullable TlsFiles tls,
         Map<String, HostPort> switchNodes,
         @Nullable Map<String, HostPort> dialAddresses,
-        @Nullable Path recordFile) {
+        @Nullable Path recordFile,
+        @Nullable String site) {
     TrunkConfig {
         checkPresent(trunk, "trunk");
         checkPresent(clusterId, "cluster_id");
@@ -49,6 +50,7 @@ record TrunkConfig(
                 cluster.tls(),
                 listSwitchNodes(cluster),
                 /* dialAddresses= */ null,
-                /* recordFile= */ null);
+                /* recordFile= */ null,
+                /* site= */ null);
     }
 }

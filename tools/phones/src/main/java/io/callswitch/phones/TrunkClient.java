@@ -65,7 +65,7 @@ public final class TrunkClient {
         this.scheduler = scheduler;
         this.settings = settings;
         this.listener = listener;
-        links = new TrunkLinks(scheduler, network, switchNodeIds, settings.ackDelayMicros());
+        links = new TrunkLinks(scheduler, network, switchNodeIds, settings);
         instance = new TrunkInstance(scheduler, links.getInstanceId(), unconfirmedLegs);
         network.registerReceiver(TrunkLinks.CHANNEL, this::handleMessage);
         network.addConnectionListener(new Network.ConnectionListener() {
@@ -140,7 +140,7 @@ public final class TrunkClient {
 
     private void handleMessage(String nodeId, TrunkMessage message) {
         links.onMessageReceived(nodeId);
-        message.getSwitchNodesList().forEach(node -> links.addNode(node.getId(), node.getPeerAddress()));
+        message.getSwitchNodesList().forEach(links::addNode);
         message.getSignalAcksList().forEach(this::handleSignalAck);
         handleDirectives(nodeId, message);
         message.getProgressRequestsList().forEach(request -> reportProgress(nodeId, request));

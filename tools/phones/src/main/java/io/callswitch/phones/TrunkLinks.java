@@ -1,5 +1,7 @@
 package io.callswitch.phones;
 
+import io.callswitch.protocol.Sites;
+import io.callswitch.protocol.proto.ClusterNode;
 import io.callswitch.protocol.proto.ShardOwnership;
 import io.callswitch.protocol.proto.TrunkHeartbeat;
 import io.callswitch.protocol.proto.TrunkMessage;
@@ -24,6 +26,9 @@ final class TrunkLinks {
     private static final int MAX_UNANSWERED_HEARTBEATS = 2;
     private static final int MAX_ACKS_PER_MESSAGE = 1024;
 
+    /** A node requests the trunk's progress every 200 ms. */
+    private static final long MAX_LOCAL_SILENCE_MICROS = 400_000;
+
     private final Scheduler scheduler;
     private final Network network;
     private final List<String> nodeIds;
@@ -33,10 +38,16 @@ final class TrunkLinks {
     private final Map<String, Integer> unansweredHeartbeats = new HashMap<>();
     private final Map<String, TrunkMessage.Builder> delayedAcks = new LinkedHashMap<>();
     private final long ackDelayMicros;
+    private final String site;
+
+    /** The time of the last message from each node of {@code site}. */
+    private final Map<String, Long> localMessageMicros = new LinkedHashMap<>();
+
     private final CycleEndTask flushTask;
 
-    TrunkLinks(Scheduler scheduler, Network network, Collection<String> nodeIds, long ackDelayMicros) {
-        this.ackDelayMicros = ackDelayMicros;
+    TrunkLinks(Scheduler scheduler, Network network, Collection<String> nodeIds, TrunkSettings settings) {
+        this.ackDelayMicros = settings.ackDelayMicros();
+        this.site = settings.site();
         this.scheduler = scheduler;
         this.network = network;
         this.nodeIds = new ArrayList<>(nodeIds);
@@ -82,23 +93,30 @@ final class TrunkLinks {
 
     void onMessageReceived(String nodeId) {
         unansweredHeartbeats.remove(nodeId);
+        localMessageMicros.replace(nodeId, scheduler.getMonotonicMicros());
     }
 
     void sendHeartbeat(String nodeId) {
         obtainBatch(nodeId).setHeartbeat(heartbeat);
     }
 
-    void addNode(String nodeId, String address) {
-        network.addPeer(nodeId, address);
+    void addNode(ClusterNode node) {
+        String nodeId = node.getId();
+        network.addPeer(nodeId, node.getPeerAddress());
+        if (Sites.getSite(node).equals(site)) {
+            localMessageMicros.putIfAbsent(nodeId, Long.MIN_VALUE);
+        } else {
+            localMessageMicros.remove(nodeId);
+        }
         if (!nodeIds.contains(nodeId)) {
             nodeIds.add(nodeId);
         }
     }
 
-    /** Returns the shard's owner if it is known and connected, and otherwise any node. */
+    /** Returns the shard's owner if it is known and connected, and otherwise a node that forwards. */
     String selectOwner(int shard) {
         Owner owner = ownersByShard.get(shard);
-        return owner != null && isUsable(owner.nodeId) ? owner.nodeId : selectRandomNode();
+        return owner != null && isUsable(owner.nodeId) ? owner.nodeId : selectLocalNode();
     }
 
     String selectRandomNode() {
@@ -124,6 +142,18 @@ final class TrunkLinks {
             }
         }
         return movedShards;
+    }
+
+    /** Prefers a running node of the trunk's site, since a node of a third site would add a long hop. */
+    private String selectLocalNode() {
+        long minMessageMicros = scheduler.getMonotonicMicros() - MAX_LOCAL_SILENCE_MICROS;
+        List<String> localIds = localMessageMicros.entrySet().stream()
+                .filter(local -> local.getValue() >= minMessageMicros && isUsable(local.getKey()))
+                .map(Map.Entry::getKey)
+                .toList();
+        return localIds.isEmpty()
+                ? selectRandomNode()
+                : localIds.get(scheduler.getRandom().nextInt(localIds.size()));
     }
 
     private boolean isUsable(String nodeId) {

@@ -31,14 +31,14 @@ final class CheckedPhones implements TrunkClient.Listener {
     private final Set<String> unusedLegIds = new HashSet<>();
     private final Map<String, Runnable> confirmationCallbacks = new HashMap<>();
 
-    CheckedPhones(TrunkRuntime runtime, String trunkName, Checker checker) {
+    CheckedPhones(TrunkRuntime runtime, String trunkName, String site, Checker checker) {
         this.trunkName = trunkName;
         this.checker = checker;
         trunk = new TrunkClient(
                 runtime.getScheduler(),
                 runtime.getNetwork(),
                 runtime.getSwitchNodeIds(),
-                TrunkSettings.createDefault(),
+                TrunkSettings.createDefault().withSite(site),
                 this);
     }
 

@@ -54,7 +54,7 @@ final class Generator {
                 new RandomValues(context.plan(), random.split()),
                 entryNodes,
                 new CheckedCommands(scheduler, client, context.checker(), random, workload),
-                new CheckedPhones(runtime, trunkName, context.checker()),
+                new CheckedPhones(runtime, trunkName, context.site(), context.checker()),
                 new MeasuredOnly<>(ActionStatistics::new),
                 context.plan().partition());
         sessions = new Sessions(

@@ -121,7 +121,11 @@ public final class SimulatedPhones {
         List<String> switchNodeIds =
                 cluster.getNodes(Role.SWITCH).stream().map(SimulatedNode::getId).toList();
         return machine.start(environment -> new PhoneSimulator(
-                        environment.scheduler(), environment.network(), switchNodeIds, SETTINGS, new Recorder()))
+                        environment.scheduler(),
+                        environment.network(),
+                        switchNodeIds,
+                        SETTINGS.withSite(getSite()),
+                        new Recorder()))
                 .getTrunk();
     }
 
