@@ -95,7 +95,7 @@ public final class Controller implements ClusterView {
                 tokens,
                 pauseDetector,
                 this::requestState);
-        peers = new PeerAvailability(environment, replication, settings);
+        peers = new PeerAvailability(environment, replication, settings, sites::isFlapping);
         local = new LocalAvailability(
                 environment,
                 replication,
@@ -365,6 +365,7 @@ public final class Controller implements ClusterView {
             replica.publishStoredState();
         }
         tokenLoader.updateRegistry(nowMicros, isOnline());
+        sites.onTick(nowMicros);
         health.onTick(activity, isReady(), nowMicros);
         local.setDiskLow(activity.lacksDiskSpaceForShards());
         local.updateAvailability();

@@ -11,6 +11,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /** Exchanges availability with the other voters of this node's groups and between gateways, for handoffs. */
 final class PeerAvailability {
@@ -19,11 +20,17 @@ final class PeerAvailability {
     private final Environment environment;
     private final Replication replication;
     private final ControllerSettings settings;
+    private final Predicate<String> isFlapping;
     private final Map<String, Observation> observations = new HashMap<>();
     private Availability announced = Availability.getDefaultInstance();
     private long nextAnnouncementMicros = Long.MIN_VALUE;
 
-    PeerAvailability(Environment environment, Replication replication, ControllerSettings settings) {
+    PeerAvailability(
+            Environment environment,
+            Replication replication,
+            ControllerSettings settings,
+            Predicate<String> isFlapping) {
+        this.isFlapping = isFlapping;
         this.environment = environment;
         this.replication = replication;
         this.settings = settings;
@@ -96,7 +103,9 @@ final class PeerAvailability {
     /** Returns whether the peer's availability has been the same for long enough to take leaderships from a healthy node. */
     boolean isStable(String nodeId) {
         Observation observation = observations.get(nodeId);
-        return observation != null && observation.lastMicros - observation.firstMicros >= settings.balanceDelayMicros();
+        return observation != null
+                && !isFlapping.test(nodeId)
+                && observation.lastMicros - observation.firstMicros >= settings.balanceDelayMicros();
     }
 
     private record Observation(Availability availability, long firstMicros, long lastMicros) {}

@@ -18,6 +18,8 @@ final class SiteMonitor {
 
     private final Environment environment;
     private final Replication replication;
+    private final FlapDetector flaps = new FlapDetector();
+    private List<String> distantVoterIds = List.of();
     private Topology topology = Topology.getDefaultInstance();
     private List<SiteMembers> namedSites = List.of();
     private volatile Sites sites = Sites.EMPTY;
@@ -70,6 +72,15 @@ final class SiteMonitor {
         updateRoundTrips();
     }
 
+    void onTick(long nowMicros) {
+        flaps.onTick(distantVoterIds, replication::isReachable, nowMicros);
+    }
+
+    /** Returns whether a distant voter of a local group keeps becoming unreachable. */
+    boolean isFlapping(String nodeId) {
+        return distantVoterIds.contains(nodeId) && flaps.isFlapping(nodeId);
+    }
+
     Sites getSites() {
         return sites;
     }
@@ -100,6 +111,8 @@ final class SiteMonitor {
                 topology.getMembersList().stream().map(Member::getNode).toList(),
                 replication::getRoundTripMicros);
         updateReplication();
+        distantVoterIds =
+                replication.getPeerVoterIds().stream().filter(sites::isDistant).toList();
         maxRoundTripMicros = namedSites.stream()
                 .filter(site -> !site.isVotingOnly())
                 .mapToLong(site -> getRoundTripMicros(site.members().stream()

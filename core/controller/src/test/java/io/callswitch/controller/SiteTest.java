@@ -6,6 +6,7 @@ import io.callswitch.controller.proto.Topology;
 import io.callswitch.protocol.Groups;
 import io.callswitch.protocol.Result;
 import io.callswitch.protocol.proto.ClusterNode;
+import io.callswitch.replication.ReplicatedLog;
 import io.callswitch.testkit.LinkConditions;
 import java.util.List;
 import java.util.function.Consumer;
@@ -137,6 +138,25 @@ class SiteTest {
         long term = cluster.replications.get(2).getLog(Groups.FEED).getTerm();
         cluster.simulation.runFor(30_000_000);
         assertThat(cluster.replications.get(2).getLog(Groups.FEED).getTerm()).isEqualTo(term);
+    }
+
+    @Test
+    void returnsNoLeadershipToASiteWhileItsLinksFlap() {
+        cluster = createCluster("east", "central", "west");
+        setRoundTrip(1, 2, 30_000);
+        setRoundTrip(2, 3, 45_000);
+        setRoundTrip(1, 3, 70_000);
+        cluster.simulation.runFor(15_000_000);
+
+        for (int cutCount = 1; cutCount <= 5; cutCount++) {
+            cluster.simulation.getNetwork().isolate("switch-2");
+            cluster.simulation.runFor(2_000_000);
+            cluster.simulation.getNetwork().heal();
+            cluster.simulation.runFor(6_000_000);
+            assertThat(cluster.replications.get(2).getLogs().stream().anyMatch(ReplicatedLog::isLeader))
+                    .isEqualTo(cutCount == 1);
+        }
+        cluster.waitForStatus(1, ControllerCluster::isBalanced);
     }
 
     private static ControllerCluster createCluster(String... sites) {

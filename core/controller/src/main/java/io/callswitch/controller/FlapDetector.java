@@ -1,0 +1,40 @@
+package io.callswitch.controller;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+
+/** Finds the nodes of other sites whose links keep failing. Each return of a leadership to one would cost another election. */
+final class FlapDetector {
+    /** A node flaps once it has become unreachable twice within this time, and until it has not for as long. */
+    private static final long WINDOW_MICROS = 15_000_000;
+
+    private final Map<String, Link> linksByNodeId = new HashMap<>();
+
+    private static final class Link {
+        boolean reachable;
+        long lastFailureMicros = Long.MIN_VALUE;
+        boolean flapping;
+    }
+
+    void onTick(List<String> nodeIds, Predicate<String> isReachable, long nowMicros) {
+        for (String nodeId : nodeIds) {
+            Link link = linksByNodeId.computeIfAbsent(nodeId, _ -> new Link());
+            boolean failedRecently = link.lastFailureMicros > nowMicros - WINDOW_MICROS;
+            boolean reachable = isReachable.test(nodeId);
+            if (link.reachable && !reachable) {
+                link.flapping = failedRecently;
+                link.lastFailureMicros = nowMicros;
+            } else {
+                link.flapping &= failedRecently;
+            }
+            link.reachable = reachable;
+        }
+    }
+
+    boolean isFlapping(String nodeId) {
+        Link link = linksByNodeId.get(nodeId);
+        return link != null && link.flapping;
+    }
+}
