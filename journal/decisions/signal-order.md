@@ -53,6 +53,9 @@ Chosen: the entry with the hangup stores the call as it was before the action. T
 and the action's hangups through the call engine in the order of their times. The result is by definition the bill that waiting would have given. If the engine still calls it
 an estimate, nothing is published. A trunk therefore keeps the billed signals of each leg even after they are confirmed, about 60 bytes for a finished leg.
 
+At first the replay also kept the engine's caution about a hangup that precedes a join. About 1 in 100 simulation seeds then left a leg with its short estimate, although its end, the join, was known.
+The replay now takes the join as a fact.
+
 A filter by `call_ids` forgets a call once that has closed, but must match its correction. The event cannot list all ancestors, because a shard knows only its own. So a matcher
 keeps the calls in which it has seen an estimated bill, and a segment's checkpoint keeps their edges for a stream that opens later (`EstimatedCalls`).
 

@@ -37,6 +37,11 @@ public interface CallContext {
         return true;
     }
 
+    /** Returns whether the action is replayed for a correction, in which the joins, splits and departures before it are facts. */
+    default boolean isReplay() {
+        return false;
+    }
+
     long getEpoch();
 
     /** Returns the owner's node id. */

@@ -109,9 +109,9 @@ public final class CallEditor {
         return Math.min(partiesWatermarkMicros, overtakenHangupMicros);
     }
 
-    /** Makes the figures beyond {@code timeMicros} estimates, until the next call. {@link Long#MAX_VALUE} affects none. */
+    /** Makes the figures beyond {@code timeMicros} estimates, until the next call. {@link Long#MAX_VALUE} affects none, and neither does a replay. */
     public void setOvertakenHangup(long timeMicros) {
-        overtakenHangupMicros = timeMicros;
+        overtakenHangupMicros = transition.isReplay() ? Long.MAX_VALUE : timeMicros;
     }
 
     /** Makes the following figures of this action estimates if they extend beyond {@code liveMicros}. */

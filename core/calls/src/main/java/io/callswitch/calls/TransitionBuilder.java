@@ -38,6 +38,10 @@ public final class TransitionBuilder {
         return context.getNowMicros();
     }
 
+    boolean isReplay() {
+        return context.isReplay();
+    }
+
     boolean canWriteFormat4() {
         return context.canWriteFormat4();
     }

@@ -106,6 +106,21 @@ class BillCorrectionsTest extends CallFixture {
     }
 
     @Test
+    void endsPeerNoEarlierThanTheJoinThatFollowedTheUndeliveredHangup() {
+        String caller = createCaller();
+        String agent = answerLeg(createAgent("a"));
+        cutOff(caller);
+        cutOff(agent);
+        addSignal(caller, Signal.Type.HANGUP, 4);
+        advanceTo(9);
+        joinCalls(agent, "'bridge'", caller);
+        advanceTo(20);
+        sendCommand(agent, "'hangup'");
+
+        assertThat(correctBills()).isEqualTo(Map.of(caller, "hangup phone 4000", agent, "peer_hangup switch 9000"));
+    }
+
+    @Test
     void givesEachCorrectionAClosedCallAndTheValuesOfItsHangup() {
         String caller = answerLeg(createLeg("'incoming','to':'800','queue':'sales'"));
         answerLeg(dialAgent(caller, "a"));

@@ -66,6 +66,11 @@ final class ActionReplay implements CallContext {
     }
 
     @Override
+    public boolean isReplay() {
+        return true;
+    }
+
+    @Override
     public long getEpoch() {
         return 0;
     }
