@@ -105,19 +105,24 @@ class BillCorrectionsTest extends CallFixture {
         assertThat(correctBills()).containsExactly(Map.entry(agent, "peer_hangup switch 4000"));
     }
 
-    @Test
-    void endsPeerNoEarlierThanTheJoinThatFollowedTheUndeliveredHangup() {
+    @ParameterizedTest
+    @CsvSource({"7,hangup phone 7000,2000", "12,peer_hangup switch 9000,4000"})
+    void endsPeerNoEarlierThanTheJoinThatFollowedTheUndeliveredHangup(
+            int hangupSecond, String expectedBill, String expectedHoldMillis) {
         String caller = createCaller();
         String agent = answerLeg(createAgent("a"));
         cutOff(caller);
         cutOff(agent);
         addSignal(caller, Signal.Type.HANGUP, 4);
+        addSignal(agent, Signal.Type.HOLD, 5);
+        addSignal(agent, Signal.Type.HANGUP, hangupSecond);
         advanceTo(9);
         joinCalls(agent, "'bridge'", caller);
         advanceTo(20);
         sendCommand(agent, "'hangup'");
 
-        assertThat(correctBills()).isEqualTo(Map.of(caller, "hangup phone 4000", agent, "peer_hangup switch 9000"));
+        assertThat(correctBills()).isEqualTo(Map.of(caller, "hangup phone 4000", agent, expectedBill));
+        assertThat(node.findValues("bill.corrected", "/data/hold_ms")).containsExactly("0", expectedHoldMillis);
     }
 
     @Test

@@ -20,19 +20,29 @@ import io.callswitch.protocol.proto.LegRecord;
 import io.callswitch.protocol.proto.Signal;
 import io.callswitch.protocol.wire.WireMessage;
 import io.callswitch.protocol.wire.WireReader;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Queue;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Runs the missing signals of one call and the hangups of an action in the order of their times, on a copy that is never saved. */
 final class ActionReplay implements CallContext {
     private final long nowMicros;
     private final List<Step> steps = new ArrayList<>();
     private final List<Event> hangups = new ArrayList<>();
+
+    /** The recorded signals that have not run, except those that wait for the signals of other legs. */
+    private final Map<String, Queue<Signal>> pendingSignalsByLegId = new HashMap<>();
+
     private WireCall call;
 
     private ActionReplay(CallState initialCall, long nowMicros) {
@@ -65,6 +75,24 @@ final class ActionReplay implements CallContext {
         return nowMicros;
     }
 
+    /** Only {@link #mayLackSignals} may make an action wait, so that {@link #runAction} always has a signal to apply. */
+    @Override
+    public long getWatermarkMicros(WireLeg leg) {
+        return Long.MAX_VALUE;
+    }
+
+    @Override
+    public boolean mayLackSignals(WireLeg leg, long timeMicros) {
+        Signal next = findNextSignal(leg.getLegId());
+        return next != null && next.getOccurredAtMicros() < timeMicros;
+    }
+
+    @Override
+    public boolean hasPendingHangup(WireLeg leg, long timeMicros) {
+        Signal next = findNextSignal(leg.getLegId());
+        return next != null && next.getType() == Signal.Type.HANGUP && next.getOccurredAtMicros() < timeMicros;
+    }
+
     @Override
     public boolean isReplay() {
         return true;
@@ -86,36 +114,56 @@ final class ActionReplay implements CallContext {
     }
 
     private void addSteps(Leg leg, LegRecord legRecord, Estimate.Ending ending) {
+        String legId = leg.getLegId();
+        var signals = new ArrayDeque<Signal>();
+        pendingSignalsByLegId.put(legId, signals);
         long timeMicros = 0;
         for (Signal signal : legRecord.getSignalsList()) {
             if (signal.getSignalSequence() > leg.getLastSignalSequence()) {
+                signals.add(signal);
                 // A leg's signals keep their order, whatever their times.
                 timeMicros = Math.max(timeMicros, signal.getOccurredAtMicros());
-                steps.add(new Step(timeMicros, () -> applySignal(leg.getLegId(), signal)));
+                steps.add(new Step(timeMicros, () -> {
+                    if (signal.equals(signals.peek())) {
+                        applyNextSignal(legId);
+                    }
+                }));
             }
         }
         long endMicros = ending.getReason() == Reason.TRUNK_LOST
                 ? Math.max(timeMicros, legRecord.getReleasedAtMicros())
                 : ending.getCauseMicros();
-        steps.add(new Step(endMicros, () -> endLeg(leg.getLegId(), ending, endMicros)));
+        steps.add(new Step(endMicros, () -> endLeg(legId, ending, endMicros)));
+    }
+
+    private @Nullable Signal findNextSignal(String legId) {
+        Queue<Signal> signals = pendingSignalsByLegId.get(legId);
+        return signals == null ? null : signals.peek();
+    }
+
+    private void applyNextSignal(String legId) {
+        Queue<Signal> signals = Objects.requireNonNull(pendingSignalsByLegId.remove(legId));
+        Signal signal = signals.remove();
+        runAction(() -> computeSignal(legId, signal));
+        pendingSignalsByLegId.put(legId, signals);
     }
 
     /** A record omits the signals that no bill depends on, so {@code signal} gets the leg's next number. */
-    private void applySignal(String legId, Signal signal) {
+    private Transition computeSignal(String legId, Signal signal) {
         WireLeg leg = call.findLeg(legId);
         if (leg == null) {
-            return;
+            return Transition.EMPTY;
         }
         Signal numbered = signal.toBuilder()
                 .setLegId(legId)
                 .setSignalSequence(leg.getLastSignalSequence() + 1)
                 .build();
-        switch (CallEngine.applySignal(call, numbered, this)) {
-            case SignalResult.Applied(Transition transition) -> applyTransition(transition);
-            case SignalResult.Skipped(Transition transition) -> applyTransition(transition);
+        return switch (CallEngine.applySignal(call, numbered, this)) {
+            case SignalResult.Applied(Transition transition) -> transition;
+            case SignalResult.Skipped(Transition transition) -> transition;
             case SignalResult result ->
                 throw new IllegalStateException("The replay of a signal of leg " + legId + " gave " + result);
-        }
+        };
     }
 
     /** The action's other hangups are steps of their own, so this one releases no peer. */
@@ -130,13 +178,21 @@ final class ActionReplay implements CallContext {
     }
 
     private void editCall(Consumer<CallEditor> edit) {
-        var transition = new TransitionBuilder(this);
-        edit.accept(transition.editCall(call));
-        applyTransition(transition.build());
+        runAction(() -> {
+            var transition = new TransitionBuilder(this);
+            edit.accept(transition.editCall(call));
+            return transition.build();
+        });
     }
 
-    private void applyTransition(Transition transition) {
-        call = transition.changes().getFirst().call();
+    /** A hangup can release a leg at a later join. As on an owner, it then waits for that leg's signals until the join. */
+    private void runAction(Supplier<Transition> action) {
+        Transition transition = action.get();
+        while (!transition.unconfirmedLegs().isEmpty()) {
+            applyNextSignal(transition.unconfirmedLegs().getFirst().getLegId());
+            transition = action.get();
+        }
+        transition.changes().forEach(change -> call = change.call());
         WireReader block = WireReader.wrapContent(transition.eventBlock());
         for (int index = 0; index < transition.eventCount(); index++) {
             Event event = WireMessage.wrapContent(block.readRawBytes(), WireEvent.LAST_FIELD)

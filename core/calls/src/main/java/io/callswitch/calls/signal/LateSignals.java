@@ -33,14 +33,16 @@ final class LateSignals {
         };
     }
 
-    /** Returns whether a hold or unhold that is not overtaken is dated over 1 s before the last change of {@code leg}, so that its bill is uncertain. */
-    static boolean hasUnknownOrder(WireLeg leg, Signal signal, long timeMicros, CallContext context) {
-        return (signal.getType() == Signal.Type.HOLD || signal.getType() == Signal.Type.UNHOLD)
-                && isLate(
-                        timeMicros,
-                        Math.max(leg.getAnsweredAtMicros(), Holds.getLastChangeMicros(leg))
-                                - SignalTime.MAX_CLOCK_SKEW_MICROS,
-                        context);
+    /**
+     * Returns whether a hold or unhold that is not overtaken makes the bill of {@code leg} uncertain, because it is dated over 1 s
+     * before the last change of the hold, or {@code hasEvent} and is dated that long before the answer.
+     */
+    static boolean hasUnknownOrder(WireLeg leg, Signal signal, long timeMicros, boolean hasEvent, CallContext context) {
+        if (signal.getType() != Signal.Type.HOLD && signal.getType() != Signal.Type.UNHOLD) {
+            return false;
+        }
+        long changeMicros = Math.max(hasEvent ? leg.getAnsweredAtMicros() : 0, Holds.getLastChangeMicros(leg));
+        return isLate(timeMicros, changeMicros - SignalTime.MAX_CLOCK_SKEW_MICROS, context);
     }
 
     /** A shorter delay is a race with the change, or the error of a clock. A change in the future precedes a backward step of the clock. */

@@ -81,7 +81,7 @@ public final class Signals {
                     .setSignal(expectedSequence, occurredAtMicros, signal.getUserData()));
             completeSignal(editor, input, timeMicros);
         }
-        if (LateSignals.hasUnknownOrder(leg, signal, timeMicros, context)) {
+        if (LateSignals.hasUnknownOrder(leg, signal, timeMicros, event != null, context)) {
             editor.markHoldsIncomplete(signal.getLegId());
         }
         return event == null
