@@ -29,8 +29,11 @@ public final class EventMatcher {
     private final Set<String> interactionDescendants;
     private final Set<String> closedCallIds = new HashSet<>();
 
-    /** The followed calls that have an estimated bill. They are never forgotten, because its correction may follow their end. */
-    private final Set<String> estimatedCallIds = new HashSet<>();
+    /**
+     * The followed calls that have an estimated bill, or may have had one before the matching started. They are never forgotten,
+     * because a correction can follow their end.
+     */
+    private final Set<String> retainedCallIds = new HashSet<>();
 
     private final IndexedField indexedField;
     private Signatures signatures;
@@ -49,6 +52,8 @@ public final class EventMatcher {
         callDescendants = new HashSet<>(descendants.ofCallIds());
         callDescendants.addAll(filter.getCallIdsList());
         interactionDescendants = new HashSet<>(descendants.ofInteractionIds());
+        retainedCallIds.addAll(callDescendants);
+        retainedCallIds.addAll(interactionDescendants);
         indexedField = IndexedField.selectField(filter);
         signatures = indexedField.collectValues(this);
     }
@@ -97,7 +102,7 @@ public final class EventMatcher {
         if (event.type() == EventType.CALL_ENDED) {
             markClosed(event.call().callId());
         } else if (event.estimated() && isFollowed(event.call().callId())) {
-            estimatedCallIds.add(event.call().callId());
+            retainedCallIds.add(event.call().callId());
         }
         boolean added = false;
         for (FilterKeys.Call source : event.sources()) {
@@ -158,7 +163,7 @@ public final class EventMatcher {
     }
 
     private void markClosed(String callId) {
-        if (isFollowed(callId) && !estimatedCallIds.contains(callId)) {
+        if (isFollowed(callId) && !retainedCallIds.contains(callId)) {
             closedCallIds.add(callId);
         }
     }

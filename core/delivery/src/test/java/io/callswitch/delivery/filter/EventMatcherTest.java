@@ -7,6 +7,7 @@ import static io.callswitch.delivery.TestEvents.createSplit;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.callswitch.calls.json.EventJson;
+import io.callswitch.feed.Descendants;
 import io.callswitch.feed.proto.Filter;
 import io.callswitch.protocol.proto.Bill;
 import io.callswitch.protocol.proto.Event;
@@ -15,6 +16,7 @@ import io.callswitch.protocol.proto.RelatedCall;
 import io.callswitch.protocol.wire.WireMessage;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -52,14 +54,19 @@ class EventMatcherTest {
                 .isFalse();
     }
 
-    @Test
-    void matchesCorrectionOfSuccessorThatHasEnded() {
-        var matcher = new EventMatcher(Filter.newBuilder().addCallIds("c1").build());
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void matchesCorrectionOfSuccessorThatHasEnded(boolean startsAfterHangup) {
+        Filter filter = Filter.newBuilder().addCallIds("c1").build();
+        var matcher = new EventMatcher(filter);
         RelatedCall joined = createCall("c3", "");
         matcher.followEvent(readKeys(createJoin(createCall("c2", ""), createCall("c1", ""), joined)));
         matcher.followEvent(readKeys(createEvent(joined, 2, EventType.LEG_HANGUP).toBuilder()
                 .setBill(Bill.newBuilder().setEstimated(true))
                 .build()));
+        if (startsAfterHangup) {
+            matcher = new EventMatcher(filter, new Descendants(Set.of("c3"), Set.of()));
+        }
         matcher.followEvent(readKeys(createEvent(joined, 3, EventType.CALL_ENDED)));
         matcher.forgetClosedCalls();
         Event.Builder correction = createEvent(createCall("c9", ""), 1, EventType.BILL_CORRECTED).toBuilder();
@@ -74,7 +81,7 @@ class EventMatcherTest {
     }
 
     @Test
-    void keepsOnlyTheLiveCallsOfALongLineage() {
+    void keepsOnlyTheFirstAndTheLiveCallsOfALongLineage() {
         var matcher = new EventMatcher(Filter.newBuilder().addCallIds("c0").build());
         for (int index = 0; index < 1000; index++) {
             matcher.followEvent(readKeys(createJoin(
@@ -82,7 +89,7 @@ class EventMatcherTest {
         }
         matcher.forgetClosedCalls();
 
-        assertThat(matcher.getFollowedCallIds()).containsExactly("c1000");
+        assertThat(matcher.getFollowedCallIds()).containsExactlyInAnyOrder("c0", "c1000");
     }
 
     @Test
