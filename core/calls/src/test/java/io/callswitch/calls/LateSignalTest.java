@@ -361,6 +361,18 @@ class LateSignalTest extends CallFixture {
         assertThat(node.findValues("leg.hangup", "/data/estimated")).containsExactly("true");
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void estimatesBillForEarlyUnholdWithoutEffectOnlyIfItsOrderIsUnknown(boolean statesSequence) {
+        String caller = createLeg("'incoming','from':'+15550100','to':'800'");
+        node.advanceTime(5_000);
+        sendLegCommand(caller, "'answer'");
+        sendSignalAt(caller, statesSequence ? "'unhold','sequence':1" : "'unhold'", -3_000);
+        sendSignal(caller, "'hangup'");
+
+        assertThat(node.findValues("leg.hangup", "/data/estimated")).containsExactly(String.valueOf(!statesSequence));
+    }
+
     private boolean isHeld(String legId) {
         return readCall(legId).at("/legs/0/state").asString().equals("held");
     }

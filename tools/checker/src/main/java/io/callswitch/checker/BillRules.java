@@ -97,7 +97,7 @@ final class BillRules {
             overtakenAnswerConfirmed = confirmed;
         } else if (signal.type().endsWith("hold")) {
             holds.addSkippedSignal(overtakenHolds, signal, billedMicros, confirmed);
-            hasUnorderedHold |= !holds.isOverruled(signal)
+            hasUnorderedHold |= signal.appliedVersion() == Checker.NO_VERSION
                     && signal.occurredAtMicros() < clock.getLastCommandMicros() - TOLERANCE_MICROS;
         }
     }

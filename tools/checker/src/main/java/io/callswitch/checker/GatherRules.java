@@ -158,6 +158,9 @@ final class GatherRules {
                     "%s has reason %s and digits \"%s\", but its keys are \"%s\""
                             .formatted(event, reason, event.data().digits(), current.keys));
         }
+        if (reason.endsWith("timeout")) {
+            current.resolveUncertainKeys(event.data().digits().length());
+        }
         if (reason.equals("timeout") && !current.isSensitive()) {
             timedOutGather = current;
         }
@@ -221,6 +224,13 @@ final class GatherRules {
                 keys.append(digit);
                 uncertainCount += hasCertainKey ? 0 : 1;
             }
+        }
+
+        /** A timeout has shown that {@code countedCount} keys count, and that no terminator did. */
+        void resolveUncertainKeys(int countedCount) {
+            keys.delete(0, Math.clamp(keys.length() - (long) countedCount, 0, uncertainCount));
+            uncertainCount = 0;
+            terminated = false;
         }
 
         boolean isComplete() {

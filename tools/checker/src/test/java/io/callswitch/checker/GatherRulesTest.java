@@ -81,6 +81,18 @@ class GatherRulesTest extends TimelineFixture {
     }
 
     @ParameterizedTest
+    @CsvSource({"X,", "4,SENSITIVE_INPUT_SAVED"})
+    void keepsMaskingAfterTimeoutThatCountedNoUnversionedKey(char savedKey, Rule expectedRule) {
+        startGather("g", true);
+        for (int count = 0; count < 4; count++) {
+            addKey("1", NO_VERSION, 4, 'X', "");
+        }
+        finishGather("timeout", "", "");
+        addKey("4", 7, 11, savedKey, "g");
+        assertFinalVerdict(expectedRule);
+    }
+
+    @ParameterizedTest
     @CsvSource({"7,true,", "12,false,", "7,false,DIGIT_MISMATCH", "12,true,DIGIT_MISMATCH"})
     void ordersKeyAgainstTimeoutByItsTime(int typedSecond, boolean counted, Rule expectedRule) {
         startGather("g", false);
