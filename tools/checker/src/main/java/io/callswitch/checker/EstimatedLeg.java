@@ -101,12 +101,17 @@ final class EstimatedLeg {
     }
 
     private boolean isAnswerValid(long answerMicros, long estimatedMicros, long endMicros) {
-        long phoneMicros = phone == null ? 0 : phone.answeredAtMicros();
+        if (phone == null) {
+            // The trunk may have restarted after the correction, so the phone's answer is unknown.
+            return estimatedMicros == 0 || (answerMicros != 0 && answerMicros <= estimatedMicros);
+        }
+        long phoneMicros = phone.answeredAtMicros();
         if (phoneMicros != 0 && isNear(answerMicros, phoneMicros)) {
             return estimatedMicros == 0 || answerMicros <= estimatedMicros;
         }
         // Only an answer that is over 1 s late replaces the time of an answer command.
-        long requiredBeforeMicros = estimatedMicros == 0 ? endMicros : estimatedMicros - TOLERANCE_MICROS;
+        long requiredBeforeMicros =
+                estimatedMicros == 0 ? endMicros : Math.min(endMicros, estimatedMicros - TOLERANCE_MICROS);
         return answerMicros == estimatedMicros
                 && (phoneMicros == 0 || phoneMicros >= requiredBeforeMicros - TOLERANCE_MICROS);
     }
