@@ -363,14 +363,14 @@ class LateSignalTest extends CallFixture {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void estimatesBillForEarlyUnholdWithoutEffectOnlyIfItsOrderIsUnknown(boolean statesSequence) {
+    void keepsBillExactAfterEarlyUnholdWithoutEffect(boolean statesSequence) {
         String caller = createLeg("'incoming','from':'+15550100','to':'800'");
         node.advanceTime(5_000);
         sendLegCommand(caller, "'answer'");
         sendSignalAt(caller, statesSequence ? "'unhold','sequence':1" : "'unhold'", -3_000);
         sendSignal(caller, "'hangup'");
 
-        assertThat(node.findValues("leg.hangup", "/data/estimated")).containsExactly(String.valueOf(!statesSequence));
+        assertThat(node.findValues("leg.hangup", "/data/estimated")).containsExactly("false");
     }
 
     private boolean isHeld(String legId) {

@@ -116,7 +116,11 @@ final class BillRules {
     boolean matchesCorrectedHold(long correctedMillis, long answerMicros, long endMicros) {
         HoldRules.Total total = holds.sumHolds(
                 Stream.concat(overtakenHolds.stream(), unappliedHolds.stream())
-                        .filter(hold -> answerMicros != 0 && hold.timeMicros() >= answerMicros)
+                        .filter(_ -> answerMicros != 0)
+                        // A hold before an answer command has an effect only if it arrives after that command.
+                        .map(hold -> hold.timeMicros() >= answerMicros
+                                ? hold
+                                : new HoldRules.Change(answerMicros, hold.held(), /* certain= */ false))
                         .toList(),
                 endMicros);
         long errorMicros =
