@@ -149,13 +149,14 @@ class BacklogTest {
     void timesOnlyTheEventsForWhichALaggingStreamHasWaited() {
         node = new TestGateway(1, DeliverySettings.createSmall());
         node.publishEvents("sales", 5000);
+        double previousCount = node.getMetric("latency_seconds_count");
         RecordingSink sink = startStream(SALES, 0);
         node.runUntil(() -> sink.position > 0);
 
         node.publishEvents("sales", 100);
 
         assertThat(sink.position).isEqualTo(5100);
-        assertThat(node.getMetric("latency_seconds_count")).isEqualTo(100);
+        assertThat(node.getMetric("latency_seconds_count") - previousCount).isEqualTo(100);
     }
 
     @Test

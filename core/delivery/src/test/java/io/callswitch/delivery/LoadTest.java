@@ -116,7 +116,7 @@ class LoadTest {
         node.publishEvents("sales", 102);
 
         assertThat(node.getMetric("fan_outs")).isZero();
-        assertThat(node.getMetric("latency_seconds_count")).isZero();
+        assertThat(node.getMetric("latency_seconds_count")).isEqualTo(102);
         assertThat(node.streamEvents(ALL, 101).offsets).containsExactly(102L);
     }
 

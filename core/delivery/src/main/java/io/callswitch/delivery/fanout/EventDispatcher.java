@@ -86,6 +86,10 @@ public final class EventDispatcher implements FeedListener {
 
         EventBatch batch = EventBatch.concatenateBatches(batches.getFirst().getFirstOffset(), batches);
         metrics.recordArrival(batch, core.getWallMicros());
+        if (metrics.openStreams.sum() == 0 && feed.isAvailable()) {
+            // No loop wakes for this page, so its delivery ends here. A replica that is catching up delays no consumer.
+            metrics.recordDelivery(batch);
+        }
 
         batches.clear();
         byteCount = 0;

@@ -124,9 +124,7 @@ public final class EventPage {
     public void renderEvents(List<FeedEvent> selected) {
         renderingLock.lock();
         try {
-            for (int index = 0; index < selected.size(); index++) {
-                var _ = selected.get(index).getJson();
-            }
+            FeedEvent.renderEvents(selected);
         } finally {
             renderingLock.unlock();
         }

@@ -5,11 +5,11 @@ import io.callswitch.delivery.filter.FilterKeys;
 import io.callswitch.protocol.CallIds;
 import io.callswitch.protocol.proto.Event;
 import io.callswitch.protocol.wire.WireMessage;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** An event that can be matched and sent. It is decoded and rendered only as far as a stream needs it. Thread-safe. */
 public final class FeedEvent {
-    private static final ThreadLocal<EventJson> RENDERER = ThreadLocal.withInitial(EventJson::new);
 
     private final long offset;
     private final WireMessage encoded;
@@ -45,11 +45,19 @@ public final class FeedEvent {
     /** Returns the public JSON. The caller must not modify it. */
     public byte[] getJson() {
         byte[] result = json;
-        if (result == null) {
-            result = RENDERER.get().renderEncodedEvent(offset, encoded);
-            json = result;
+        return result != null ? result : renderJson(new EventJson());
+    }
+
+    /** Renders those of {@code events} that have no JSON yet, which costs less than one {@link #getJson} for each. */
+    public static void renderEvents(List<FeedEvent> events) {
+        EventJson renderer = null;
+        for (int index = 0; index < events.size(); index++) {
+            FeedEvent event = events.get(index);
+            if (event.json == null) {
+                renderer = renderer != null ? renderer : new EventJson();
+                var _ = event.renderJson(renderer);
+            }
         }
-        return result;
     }
 
     public int getShard() {
@@ -72,5 +80,11 @@ public final class FeedEvent {
 
     WireMessage getEncoded() {
         return encoded;
+    }
+
+    private byte[] renderJson(EventJson renderer) {
+        byte[] result = renderer.renderEncodedEvent(offset, encoded);
+        json = result;
+        return result;
     }
 }

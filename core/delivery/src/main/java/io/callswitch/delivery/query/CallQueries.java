@@ -157,7 +157,7 @@ public final class CallQueries {
                 .map(entry -> new FeedEvent(
                         entry.offset(), WireMessage.wrapContent(entry.event(), EventJson.MAX_FIELD_NUMBER)))
                 .toList();
-        events.forEach(FeedEvent::getJson);
+        FeedEvent.renderEvents(events);
         return new Journal(events, page.hasMore(), page.truncated(), page.successors());
     }
 
