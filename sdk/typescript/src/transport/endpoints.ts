@@ -73,6 +73,10 @@ export class Endpoints {
     return this.#localUrls.size === 1 && this.#localUrls.has(url);
   }
 
+  isServingLocally(url: string): boolean {
+    return this.#servingLocalUrls.has(url);
+  }
+
   reportLocation(url: string, isLocal: boolean, isServing: boolean): void {
     this.#localUrls[isLocal ? "add" : "delete"](url);
     this.#servingLocalUrls[isLocal && isServing ? "add" : "delete"](url);

@@ -26,7 +26,10 @@ import org.jspecify.annotations.Nullable;
  */
 @SuppressWarnings("FutureReturnValueIgnored") // Timers are never cancelled, and a probe cannot fail.
 public final class Consumers {
-    private static final Duration SITE_CHECK_INTERVAL = Duration.ofSeconds(5);
+    private static final Duration SITE_CHECK_INTERVAL = Duration.ofSeconds(1);
+
+    /** A site whose links flap must not get its streams back in each interval in which it is connected. */
+    private static final int SITE_CHECKS_PER_RETURN = 5;
 
     private final EventLoopGroup loops;
     private final Requests requests;
@@ -36,6 +39,10 @@ public final class Consumers {
             Executors.newCachedThreadPool(new DefaultThreadFactory("callswitch-handler", true));
     private final Set<EventConsumer> running = ConcurrentHashMap.newKeySet();
     private boolean monitoring;
+
+    /** The first check moves the streams that connected before the sites were known. */
+    private int remainingSiteCheckCount = 1;
+
     private volatile boolean closed;
 
     public Consumers(EventLoopGroup loops, Requests requests, EndpointGroup gateways, RetryPolicy policy) {
@@ -97,20 +104,24 @@ public final class Consumers {
         }
     }
 
-    /** Moves the streams from remote gateways once one of the client's site takes streams. */
+    /** Moves the streams from remote gateways once those of the client's site have taken streams for a while. */
     private void returnToSite() {
         scheduleSiteCheck(SITE_CHECK_INTERVAL);
         List<Endpoint> remoteGateways = gateways.endpoints().stream()
                 .filter(gateway -> gateway.isRemote() && isInUse(gateway))
                 .toList();
         Endpoint target = gateways.selectEndpoint(null);
-        if (!remoteGateways.isEmpty() && !target.isRemote() && target.isPreferred()) {
-            requests.probeServing(target, policy.hedgeDelay()).thenAccept(serving -> {
-                if (serving) {
-                    remoteGateways.forEach(gateway -> running.forEach(consumer -> consumer.returnFrom(gateway)));
-                }
-            });
+        if (remoteGateways.isEmpty() || target.isRemote() || !target.isPreferred()) {
+            remainingSiteCheckCount = SITE_CHECKS_PER_RETURN;
+            return;
         }
+        requests.probeServing(target, policy.hedgeDelay()).thenAccept(serving -> {
+            remainingSiteCheckCount = serving ? remainingSiteCheckCount - 1 : SITE_CHECKS_PER_RETURN;
+            if (remainingSiteCheckCount == 0) {
+                remainingSiteCheckCount = SITE_CHECKS_PER_RETURN;
+                remoteGateways.forEach(gateway -> running.forEach(consumer -> consumer.returnFrom(gateway)));
+            }
+        });
     }
 
     private void scheduleDelayCheck(Endpoint gateway) {
