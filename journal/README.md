@@ -60,6 +60,8 @@ the code of its time; [the manual](../README.md#documentation) describes today's
 [peer-transport](decisions/peer-transport.md),
 [codecs](decisions/codecs.md),
 [cut-links](decisions/cut-links.md),
+[sites](decisions/sites.md),
+[site-data-path](decisions/site-data-path.md),
 [slow-leaders](decisions/slow-leaders.md),
 [gray-failures](decisions/gray-failures.md),
 [wal-segments](decisions/wal-segments.md),

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Sites {
     private static final long MIN_DISTANT_ROUND_TRIP_MICROS = 5_000;
-    private static final Location UNKNOWN = new Location("", 0);
+    private static final Location UNKNOWN = new Location("", false, 0);
 
     public static final Sites EMPTY = new Sites("", List.of(), _ -> 0);
     public static final String NAME_PATTERN = "\\p{Print}{1,255}";
@@ -24,11 +24,16 @@ public final class Sites {
     private final Map<String, Location> locationsByNodeId = new HashMap<>();
     private final String localSite;
 
-    private record Location(String site, long roundTripMicros) {}
+    private record Location(String site, boolean named, long roundTripMicros) {}
 
     public Sites(String localNodeId, List<ClusterNode> nodes, ToLongFunction<String> roundTripMicros) {
         for (ClusterNode node : nodes) {
-            locationsByNodeId.put(node.getId(), new Location(getSite(node), roundTripMicros.applyAsLong(node.getId())));
+            locationsByNodeId.put(
+                    node.getId(),
+                    new Location(
+                            getSite(node),
+                            isNamed(getSite(node), node.getId(), node.getPeerAddress()),
+                            roundTripMicros.applyAsLong(node.getId())));
         }
         localSite = getSite(localNodeId);
     }
@@ -59,10 +64,12 @@ public final class Sites {
         return locationsByNodeId.getOrDefault(nodeId, UNKNOWN).roundTripMicros();
     }
 
-    /** Returns whether a member is so far away that it pays to save a hop to it, as between regions and not between zones. */
+    /** Returns whether a member is so far away that it pays to save a hop to it, as between regions and not between zones. An overload lengthens round trips too, so only a named site counts. */
     public boolean isDistant(String nodeId) {
-        return getRoundTripMicros(nodeId) >= MIN_DISTANT_ROUND_TRIP_MICROS
-                && !getSite(nodeId).equals(localSite);
+        Location location = locationsByNodeId.getOrDefault(nodeId, UNKNOWN);
+        return location.named()
+                && location.roundTripMicros() >= MIN_DISTANT_ROUND_TRIP_MICROS
+                && !location.site().equals(localSite);
     }
 
     /** Returns whether both nodes are members of one site. */
