@@ -176,6 +176,19 @@ class BacklogTest {
         assertThat(node.gateway.getDeliveredOffset()).isZero();
     }
 
+    @Test
+    void sendsSeveralStepsOfLiveEventsInOneCycle() {
+        RecordingSink sink = startStream(ALL, 0);
+        node.runBriefly();
+        List<Event> events = node.createEvents("sales", 50_000);
+
+        node.submitToCore(() -> node.feed.appendEvents(events));
+        node.runUntil(() -> sink.position > 0);
+
+        assertThat(sink.position).isEqualTo(events.size());
+        assertThat(sink.writes).hasSizeGreaterThan(1);
+    }
+
     private static void assertEachHasItsEvents(List<RecordingSink> sinks, int eventsPerAgent) {
         for (int agent = 0; agent < AGENT_COUNT; agent++) {
             assertThat(sinks.get(agent).offsets)

@@ -21,7 +21,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
  * fewer and larger writes.
  */
 public final class FanOut {
-    /** The longest time for which lagging groups delay a fan-out, in turns. */
+    /** The limit on the time of the live group in one cycle, and on that of all others, in turns. */
     private static final int MAX_TURNS_PER_CYCLE = 10;
 
     /** Lagging groups may read at least this many times as fast as the feed grows, however long the cycles are. */
@@ -196,7 +196,8 @@ public final class FanOut {
     private void runCycle() {
         running = true;
         addPendingReaders();
-        WorkBudget liveWork = WorkBudget.createUnlimited();
+        var liveWork =
+                new WorkBudget((long) MAX_TURNS_PER_CYCLE * context.settings().turnMicros());
         boolean advanced = advanceLiveGroup(liveWork);
         long allowanceMicros = takeAllowance(liveWork, advanced);
         boolean liveGroupReady = advanced && liveGroup.getOffset() < recentPages.getEndOffset();
@@ -228,7 +229,7 @@ public final class FanOut {
         }
     }
 
-    /** Makes one step, and returns whether it had any page. */
+    /** Makes steps until the fan-out has ended or {@code budget} is spent, so that other work in a cycle cannot limit its rate. Returns whether it made any. */
     private boolean advanceLiveGroup(WorkBudget budget) {
         if (liveGroup.isEmpty() && scanners.isEmpty()) {
             skipToEnd();
@@ -239,21 +240,32 @@ public final class FanOut {
             fanOutEndOffset = endOffset;
             fanOutStartMicros = context.scheduler().getMonotonicMicros();
         }
-        List<EventPage> pages = loader.takePages(liveGroup, endOffset, liveLane);
-        if (!pages.isEmpty()) {
-            scanners.scanLivePages(pages);
-            liveGroup.matchPages(pages, budget);
-        }
-        if (liveGroup.getOffset() < fanOutEndOffset) {
-            liveGroup.sendDueEvents(budget);
-        } else if (!pages.isEmpty()) {
-            liveGroup.sendAllEvents(budget);
-            context.metrics().fanOuts.increment();
+        long startOffset = liveGroup.getOffset();
+        while (liveGroup.getOffset() < fanOutEndOffset && !budget.isSpent()) {
+            List<EventPage> pages = loader.takePages(liveGroup, endOffset, liveLane);
+            if (pages.isEmpty()) {
+                break;
+            }
+            budget.chargeMicros(makeLiveStep(pages));
         }
         if (!liveGroup.hasPendingEvents()) {
             sentOffset = liveGroup.getOffset();
         }
-        return !pages.isEmpty();
+        return liveGroup.getOffset() > startOffset;
+    }
+
+    /** Makes all writes that are due after {@code pages}, and returns the estimated time. */
+    private long makeLiveStep(List<EventPage> pages) {
+        WorkBudget work = WorkBudget.createUnlimited();
+        scanners.scanLivePages(pages);
+        liveGroup.matchPages(pages, work);
+        if (liveGroup.getOffset() < fanOutEndOffset) {
+            liveGroup.sendDueEvents(work);
+        } else {
+            liveGroup.sendAllEvents(work);
+            context.metrics().fanOuts.increment();
+        }
+        return 1 + work.getUsedMicros();
     }
 
     /** Returns the time for the lagging groups  in this cycle. On a saturated loop, it is at least half of all. */
