@@ -16,6 +16,7 @@ const cluster = await startCluster({ switchCount: 1, gatewayCount: 1 });
 const client = new CallswitchClient({ urls: cluster.gatewayUrls, token: cluster.token });
 after(() => client.close().finally(() => cluster.stop()));
 await client.createSubscription("crm");
+await client.sendRequest("POST", "/v1/sites", { sites: [{ name: "east", nodes: cluster.nodes.map(({ id }) => id) }] });
 const scrapes = await Promise.all(
   cluster.nodes.flatMap(({ url }) => [scrapeMetrics(url), scrapeMetrics(url, cluster.token)]),
 );

@@ -15,11 +15,13 @@ public record NodeUsage(double residentBytes, Map<String, Double> counters) {
     public static final NodeUsage ZERO = new NodeUsage(0, Map.of());
 
     private static final String CPU_SECONDS = "process_cpu_seconds_total";
+    private static final String START_SECONDS = "process_start_time_seconds";
     private static final String RESIDENT_BYTES = "process_resident_memory_bytes";
     private static final String ELECTIONS = "callswitch_elections_total";
     private static final String HANDOFFS = "callswitch_leadership_transfers_total";
-    private static final Pattern COUNTER_LINE =
-            Pattern.compile("^((?:(?:process|jvm)_\\w+_total|\\w+_bucket)(?:\\{.*})?) (\\S+)$", Pattern.MULTILINE);
+    private static final Pattern COUNTER_LINE = Pattern.compile(
+            "^((?:(?:process|jvm)_\\w+_total|\\w+_bucket|process_start_time_seconds)(?:\\{.*})?) (\\S+)$",
+            Pattern.MULTILINE);
 
     /** Parses the {@code text} of one scrape. */
     static NodeUsage parseMetrics(String text) {
@@ -71,9 +73,11 @@ public record NodeUsage(double residentBytes, Map<String, Double> counters) {
         return new NodeUsage(residentBytes + other.residentBytes, sums);
     }
 
-    /** Adds the change between two samples. A lower CPU time means a new process, whose counters began at 0. */
+    /** Adds the change between two samples. The counters of a new process began at 0, and may already exceed those of the previous one. */
     NodeUsage addChange(NodeUsage previous, NodeUsage current) {
-        NodeUsage base = current.getCpuSeconds() < previous.getCpuSeconds() ? ZERO : previous;
+        boolean restarted = current.getCounter(START_SECONDS) != previous.getCounter(START_SECONDS)
+                || current.getCpuSeconds() < previous.getCpuSeconds();
+        NodeUsage base = restarted ? ZERO : previous;
         Map<String, Double> totals = new HashMap<>(counters);
         current.counters.forEach((series, value) -> totals.merge(series, value - base.getCounter(series), Double::sum));
         return new NodeUsage(Math.max(residentBytes, current.residentBytes), totals);
