@@ -112,7 +112,7 @@ tests:
           - exp_labels: {severity: warning, job: callswitch, instance: failing}
             exp_annotations:
               summary: The delivery p99 of failing is above 200 ms.
-              description: Check CPU, sync times and clock skew.
+              description: Check CPU and sync times, and whether streams are catching up.
   - interval: 1m
     input_series:
       - {series: 'callswitch_subscription_lag_seconds{application="crm", subscription="failing"}', values: 90x20}
