@@ -1,5 +1,7 @@
 package io.callswitch.transport;
 
+import java.util.Objects;
+
 /** Describes exceptions for logs and error messages. */
 public final class RootCauses {
     private RootCauses() {}
@@ -8,7 +10,8 @@ public final class RootCauses {
     public static String getRootCauseMessage(Throwable failure) {
         Throwable cause = failure.getCause();
         return cause == null || cause.getMessage() == null
-                ? String.valueOf(failure.getMessage())
+                ? Objects.requireNonNullElse(
+                        failure.getMessage(), failure.getClass().getSimpleName())
                 : getRootCauseMessage(cause);
     }
 }

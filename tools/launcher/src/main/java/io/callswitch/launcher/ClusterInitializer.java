@@ -350,7 +350,7 @@ public final class ClusterInitializer {
                 node.id(), node.roles(), member.getUrl(), member.getPeerAddress(), 0, dataDirectory, List.of());
     }
 
-    private static void requireProtection(NodePlan node, boolean hasTlsOrOptOut) {
+    static void requireProtection(NodePlan node, boolean hasTlsOrOptOut) {
         if (!hasTlsOrOptOut && !node.isLoopback()) {
             throw new LaunchException("The host " + node.host() + " of node " + node.id()
                     + " is not a loopback address, so the cluster needs TLS or an explicit opt-out.");

@@ -35,6 +35,7 @@ public final class NodeAddresses {
             }
         });
         ClusterFile cluster = previous.withNodes(nodes);
+        movedNodes.forEach(node -> checkAddress(node, cluster, directory));
         for (ClusterFile.Node node : nodes) {
             Path file = directory.getConfigFile(node.id());
             if (!movedNodes.isEmpty() && Files.exists(file)) {
@@ -54,5 +55,21 @@ public final class NodeAddresses {
         }
         cluster.write(directory.getClusterFile());
         return cluster;
+    }
+
+    private static void checkAddress(NodePlan node, ClusterFile cluster, ClusterDirectory directory) {
+        for (ClusterFile.Node other : cluster.nodes()) {
+            if (!other.id().equals(node.id())
+                    && other.peerAddress().equals(node.getPeerAddress().toString())) {
+                throw new LaunchException("The nodes %s and %s would both have the address %s."
+                        .formatted(node.id(), other.id(), other.peerAddress()));
+            }
+        }
+        Path file = directory.getConfigFile(node.id());
+        ClusterInitializer.requireProtection(
+                node,
+                cluster.tls() != null
+                        || !Files.exists(file)
+                        || ConfigFiles.readTree(file).path("allow_plaintext").asBoolean(false));
     }
 }

@@ -5,6 +5,7 @@ import io.callswitch.protocol.proto.ClusterNode;
 import io.callswitch.server.config.NodeConfig;
 import io.callswitch.server.config.NodeRole;
 import io.callswitch.transport.HostPort;
+import java.net.URI;
 import java.util.List;
 
 /**
@@ -25,10 +26,13 @@ public record NodePlan(
         }
         try {
             for (int port : List.of(httpPort, peerPort)) {
-                var _ = HostPort.valueOf(new HostPort(host, port).toString());
+                var _ = URI.create("//" + HostPort.valueOf(new HostPort(host, port).toString()));
             }
         } catch (IllegalArgumentException exception) {
-            throw new LaunchException("Invalid address of node " + id + ": " + exception.getMessage(), exception);
+            throw new LaunchException(
+                    "Invalid address of node " + id + ", whose host must be a name or an IP address with no port: "
+                            + exception.getMessage(),
+                    exception);
         }
         if (!site.matches(Sites.NAME_PATTERN)) {
             throw new LaunchException("The site \"%s\" of node %s must be %s.".formatted(site, id, Sites.NAME_RULE));

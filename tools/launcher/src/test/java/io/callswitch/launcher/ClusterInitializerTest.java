@@ -13,6 +13,8 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ClusterInitializerTest {
     private static final ClusterPlan REMOTE_PLAN = ClusterPlan.createForHosts(
@@ -21,6 +23,22 @@ class ClusterInitializerTest {
 
     @TempDir
     Path root;
+
+    @ParameterizedTest
+    @CsvSource({"s4:7401, no port", "127.0.0.2, would both have", "s4, needs TLS"})
+    void changesNoFileForAnInvalidHost(String host, String expectedMessage) throws IOException {
+        List<NodePlan> nodes = List.of(
+                new NodePlan("a", List.of(NodeRole.SWITCH), "127.0.0.1", 7401, 7402, "a", false),
+                new NodePlan("b", List.of(NodeRole.SEQUENCER, NodeRole.GATEWAY), "127.0.0.2", 7401, 7402, "b", false));
+        ClusterInitializer.initializeWithoutData(new ClusterPlan(nodes, 1, new TlsPlan.Disabled(), Map.of(), 1), root);
+        String config = Files.readString(root.resolve("a/node.yaml"));
+
+        assertThatThrownBy(() -> NodeAddresses.changeHosts(root, Map.of("a", host)))
+                .hasMessageContaining(expectedMessage);
+        assertThat(root.resolve("a/node.yaml")).hasContent(config);
+        assertThat(ClusterFile.read(root.resolve("cluster.json")).getNode("a").peerAddress())
+                .isEqualTo("127.0.0.1:7402");
+    }
 
     @Test
     void givesSequencersTheirOwnProcessesFrom24SwitchNodes() {
