@@ -143,6 +143,11 @@ public final class CallEditor {
         stayEnd = end;
     }
 
+    /** Returns whether the ring timer of {@code leg} precedes the cause of its release, but has not fired yet. */
+    public boolean hasRingTimedOut(WireLeg leg) {
+        return transition.hasRingTimedOut(leg, getReleaseCause().micros());
+    }
+
     /** Returns when the bill of a released leg ends. A trunk's progress says nothing about entries that a recovery lost. */
     public EndTime resolveEnd(WireLeg leg, Reason reason) {
         EndTime cause = getReleaseCause();

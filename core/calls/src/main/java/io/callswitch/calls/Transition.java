@@ -51,6 +51,11 @@ public record Transition(
                 CommandResult.getDefaultInstance());
     }
 
+    public Transition withoutEstimate() {
+        return new Transition(
+                eventBlock, eventCount, changes, directives, unconfirmedLegs, /* estimate= */ null, result);
+    }
+
     public Transition withChanges(List<ChangedCall> newChanges) {
         return new Transition(eventBlock, eventCount, newChanges, directives, unconfirmedLegs, estimate, result);
     }

@@ -28,6 +28,7 @@ public final class TransitionBuilder {
     private @Nullable WireWriter eventBlock;
     private int eventCount;
     private String signalingLegId = "";
+    private long signalMicros;
     private CommandResult.@Nullable Builder result;
 
     public TransitionBuilder(CallContext context) {
@@ -50,9 +51,10 @@ public final class TransitionBuilder {
         return !leg.hasId(signalingLegId) && context.hasPendingHangup(leg, timeMicros);
     }
 
-    /** Names the leg whose next signal the action applies, and which therefore lacks no earlier one. */
-    public void setSignalingLegId(String legId) {
+    /** Names the leg whose next signal the action applies, and which therefore lacks none before {@code timeMicros}. */
+    public void setSignalingLeg(String legId, long timeMicros) {
         signalingLegId = legId;
+        signalMicros = timeMicros;
     }
 
     /** Names the calls whose legs the action starts from, if it edits neither of them. */
@@ -68,11 +70,17 @@ public final class TransitionBuilder {
         return estimate;
     }
 
+    /** Returns whether {@code leg} is known to have rung until a deadline at or before {@code timeMicros}, so that its later signals end nothing. */
+    boolean hasRingTimedOut(WireLeg leg, long timeMicros) {
+        return CallEngine.isDue(leg.getRingDeadlineMicros(), timeMicros)
+                && EndTime.isRingDeadlineConfirmed(leg, context);
+    }
+
     /** Returns the time before which no party of {@code call} has an undelivered answer or hangup. */
     long getPartiesWatermarkMicros(WireCall call) {
         long liveMicros = Long.MAX_VALUE;
         for (WireLeg leg : call.getLegs()) {
-            if (leg.isParty() && !leg.hasId(signalingLegId)) {
+            if (leg.isParty() && !leg.hasId(signalingLegId) && !hasRingTimedOut(leg, getNowMicros())) {
                 liveMicros = Math.min(liveMicros, getWatermarkMicros(leg));
             }
         }
@@ -92,6 +100,9 @@ public final class TransitionBuilder {
 
     /** Returns {@code cause}, or an estimate if {@code leg} is not known to have been live until then. */
     EndTime confirmEnd(WireLeg leg, EndTime cause, Reason reason) {
+        if (cause.micros() <= signalMicros && leg.hasId(signalingLegId)) {
+            return cause;
+        }
         if (cause.isConfirmed(leg, context) && !(reason == Reason.PEER_HANGUP && cause.mayLackAnswer(leg, context))) {
             requireSignals(leg, cause.micros());
             return cause;

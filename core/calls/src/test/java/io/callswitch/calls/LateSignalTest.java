@@ -179,6 +179,41 @@ class LateSignalTest extends CallFixture {
     }
 
     @Test
+    void endsDroppedLegAtItsOverdueRingDeadline() {
+        String caller = createCaller();
+        String agent = answerLeg(createAgent("a"));
+        String target = dialLeg(agent, "'to':'1','ring_timeout_ms':2000");
+        node.advanceClock(6_000);
+        joinCalls(caller, "'attended_transfer','drop_leg_ids':['" + target + "']", agent);
+
+        assertThat(node.findValues("leg.hangup", "/data/reason")).containsExactly("ring_timeout");
+        assertThat(getMillis(target, "duration_ms")).isEqualTo(2_000);
+    }
+
+    @Test
+    void estimatesNothingForWatermarkOfLegThatHasTimedOut() {
+        String caller = createCaller();
+        String agent = answerLeg(dialAgent(caller, "a"));
+        String target = dialLeg(caller, "'to':'1','ring_timeout_ms':2000");
+        node.watermarkMicrosByLegId.put(target, node.getNowMicros() + 2_500_000);
+        node.advanceClock(6_000);
+        sendSignal(agent, "'hangup'");
+
+        assertThat(node.findValues("leg.hangup", "/data/estimated")).containsExactly("false", "false");
+    }
+
+    @Test
+    void takesSignalAsWatermarkOfItsOwnLeg() {
+        String caller = answerLeg(createLeg("'incoming','to':'800','max_duration_ms':2000"));
+        node.watermarkMicrosByLegId.put(caller, node.getNowMicros());
+        node.advanceClock(6_000);
+        sendSignal(caller, "'hangup'");
+
+        assertThat(getMillis(caller, "talk_ms")).isEqualTo(2_000);
+        assertThat(node.findValues("leg.hangup", "/data/estimated")).containsExactly("false");
+    }
+
+    @Test
     void releasesLastPartyAtLaterDeparture() {
         String first = createCaller();
         String second = answerLeg(dialAgent(first, "a"));

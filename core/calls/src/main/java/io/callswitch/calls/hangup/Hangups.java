@@ -110,6 +110,13 @@ public final class Hangups {
 
     /** Hangs up one leg, with no effect on the others. */
     public static void releaseLeg(CallEditor editor, WireLeg leg, HangupCause cause, Reason reason) {
+        if ((reason == Reason.ATTENDED_TRANSFER || reason == Reason.BLIND_TRANSFER) && editor.hasRingTimedOut(leg)) {
+            // A join locks its other source without firing that call's overdue timers.
+            EndTime end = new EndTime(leg.getRingDeadlineMicros(), /* estimated= */ false).clampToSetUp(leg);
+            var timeout = new Ending(Initiator.SWITCH, HangupCause.NO_ANSWER.getCode(), end);
+            editor.emitEvent(prepareHangup(editor, leg, timeout, Reason.RING_TIMEOUT));
+            return;
+        }
         var ending = new Ending(Initiator.SWITCH, cause.getCode(), editor.resolveEnd(leg, reason));
         editor.emitEvent(prepareHangup(editor, leg, ending, reason));
     }

@@ -44,10 +44,11 @@ public final class Signals {
                     : new SignalResult.Early(expectedSequence);
         }
         var transition = new TransitionBuilder(context);
-        transition.setSignalingLegId(signal.getLegId());
+
         CallEditor editor = transition.editCall(call);
         long occurredAtMicros = resolveOccurredAt(leg, signal, context.getNowMicros());
         long timeMicros = CallEngine.resolveSignalMicros(leg, signal, context);
+        transition.setSignalingLeg(signal.getLegId(), timeMicros);
         boolean afterTimeout = leg.hasGather()
                 && Digits.isAfterTimeout(leg, Math.min(timeMicros, context.getNowMicros()))
                 && !Digits.outlastsCall(call, leg);
@@ -125,7 +126,7 @@ public final class Signals {
             return false;
         }
         var dryRun = new TransitionBuilder(context);
-        dryRun.setSignalingLegId(legId);
+        dryRun.setSignalingLeg(legId, timeMicros);
         requireEarlierSignals(dryRun, call, legId, timeMicros);
         expireEarlierTimers(dryRun.editCall(call), legId, timeMicros, context);
         return dryRun.build().unconfirmedLegs().isEmpty();

@@ -128,7 +128,10 @@ public final class TrunkLegs implements DirectiveBatches.Sender {
             if (legs.stream().anyMatch(isLost)
                     && (includesRinging || legs.stream().noneMatch(isRinging))) {
                 complete = false;
-                endLegs(call.getNumber(), isLost, watermarks::getWatermarkMicros);
+                proposeEnd(
+                        call.getNumber(),
+                        current -> CallEngine.endLostLegs(current, isLost, watermarks::getWatermarkMicros, proposer),
+                        Name.LOST_LEG_ENTRIES);
             }
         }
         return complete;
@@ -280,25 +283,23 @@ public final class TrunkLegs implements DirectiveBatches.Sender {
         return current.isEmpty() ? null : current.getFirst();
     }
 
+    /** The process that had these phones is gone. A record of a later one would not cover them, so their estimates are final. */
     private void endUnknownLegs(long callNumber, Map<String, DirectiveAck> acksByLegId) {
-        endLegs(
-                callNumber,
-                leg -> acksByLegId.containsKey(leg.getLegId()),
+        ToLongFunction<WireLeg> getWatermarkMicros =
                 leg -> Objects.requireNonNull(acksByLegId.get(leg.getLegId())).getLegFinished()
                         ? watermarks.getWatermarkBeforeRecoveryMicros(leg)
-                        : watermarks.getWatermarkMicros(leg));
+                        : watermarks.getWatermarkMicros(leg);
+        proposeEnd(
+                callNumber,
+                call -> CallEngine.endLostLegs(
+                                call, leg -> acksByLegId.containsKey(leg.getLegId()), getWatermarkMicros, proposer)
+                        .withoutEstimate(),
+                Name.LOST_LEG_ENTRIES);
     }
 
     private boolean isExpiredDial(LegDirective directive) {
         WireCall call = directive.release() ? null : proposer.findCall(directive.callNumber());
         return call != null && Directives.isExpiredDial(call, directive.legId(), node.getWallMicros());
-    }
-
-    private void endLegs(long callNumber, Predicate<WireLeg> isLost, ToLongFunction<WireLeg> getWatermarkMicros) {
-        proposeEnd(
-                callNumber,
-                call -> CallEngine.endLostLegs(call, isLost, getWatermarkMicros, proposer),
-                Name.LOST_LEG_ENTRIES);
     }
 
     private void proposeEnd(long callNumber, Function<WireCall, Transition> createTransition, Name counter) {
