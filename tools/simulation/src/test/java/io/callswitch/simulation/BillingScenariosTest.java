@@ -477,6 +477,8 @@ class BillingScenariosTest {
                 caller.getCallId(),
                 "{'type':'gather','leg_id':'%s','max_digits':%d,'timeout_ms':%d,'inter_digit_timeout_ms':%d}"
                         .formatted(caller.getLegId(), maxDigits, timeoutMillis, interDigitTimeoutMillis));
+        // A key counts only once the gather has reached its phone.
+        runSeconds(0.05);
         typeDigit(caller, "1");
         runSeconds(0.8);
 
