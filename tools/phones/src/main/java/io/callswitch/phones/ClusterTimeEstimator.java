@@ -18,7 +18,9 @@ final class ClusterTimeEstimator {
         samples.lastSampleMicros = monotonicMicros;
         if (samples.offsetMicros == Long.MIN_VALUE
                 || Math.abs(clusterMicros - samples.windowStartClusterMicros) >= WINDOW_MICROS) {
-            samplesByNode.values().removeIf(other -> other.lastSampleMicros < samples.windowStartMicros);
+            // A wrong clock ends its own windows early, which must not remove the nodes that outvote it.
+            long removalMicros = Math.min(samples.windowStartMicros, monotonicMicros - WINDOW_MICROS);
+            samplesByNode.values().removeIf(other -> other.lastSampleMicros < removalMicros);
             samples.windowStartMicros = monotonicMicros;
             samples.windowStartClusterMicros = clusterMicros;
             samples.previousOffsetMicros = samples.offsetMicros;

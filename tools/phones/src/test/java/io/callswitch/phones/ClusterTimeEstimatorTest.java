@@ -15,6 +15,14 @@ class ClusterTimeEstimatorTest {
     }
 
     @Test
+    void ignoresNodeWhoseClockJumpsWhileTheOthersAreUnreachable() {
+        recordRounds(1, 5000, 5000, 5000);
+        recordRounds(1, 60_000_000);
+        recordRounds(1, 5000);
+        assertThat(estimator.toClusterMicros(0)).isEqualTo(5000);
+    }
+
+    @Test
     void ignoresBurstOfDelayedSamples() {
         recordRounds(20, 5000);
         recordRounds(20, 100);
