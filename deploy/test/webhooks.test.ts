@@ -227,6 +227,23 @@ test("a successor waits even if the filter omits its join, and --skip releases i
   assert.deepEqual(destination.paths, new Set(["/events"]));
 });
 
+test("a restart with another filter and partition count loses and repeats no event", async (context) => {
+  const destination = await Destination.create(context, "change", {
+    partitions: 2,
+    filter: { queues: ["change", "other"] },
+  });
+  const sender = await destination.startSender();
+  await destination.runCalls(5);
+  await sender.stop();
+  await destination.runCalls(5);
+  const config = readFileSync(destination.configPath, "utf8");
+  writeFileSync(destination.configPath, config.replace('"partitions":2', '"partitions":3').replace(',"other"', ""));
+  await (await destination.startSender()).waitForOutput(/Took partition 2/);
+  await destination.runCalls(5);
+  await destination.waitForEnds(15);
+  assert.equal(destination.assertOrder(), 0);
+});
+
 test("an outage of the receiver needs no redrive, and Retry-After is honored", async (context) => {
   const destination = await Destination.create(context, "outage", { max_attempts: 2, partitions: 2, concurrency: 4 });
   const sender = await destination.startSender();

@@ -1,6 +1,7 @@
 package io.callswitch.webhooks;
 
 import io.callswitch.client.CallswitchClient;
+import io.callswitch.client.Subscriptions;
 import io.callswitch.client.consumer.EventConsumer;
 import io.callswitch.client.model.Event;
 import io.callswitch.client.model.Filter;
@@ -57,7 +58,7 @@ public final class DestinationSender {
     private volatile String lastFailure = "";
     private boolean paused;
 
-    /** Creates the subscription if necessary, and starts to deliver it. */
+    /** Creates or updates the subscription, and starts to deliver it. */
     public DestinationSender(
             WebhooksConfig config, String name, WebhooksConfig.Destination destination, CallswitchClient client) {
         this.name = name;
@@ -68,7 +69,7 @@ public final class DestinationSender {
         handledOffsets = new HandledOffsets(database);
         setAsideEvents = new SetAsideEvents(database);
         subscriptionName = name + "." + database.getDatabaseId();
-        createSubscription();
+        defineSubscription();
         synchronized (this) {
             consumer = client.consumeSubscription(subscriptionName)
                     .standby()
@@ -100,7 +101,7 @@ public final class DestinationSender {
     }
 
     /** The subscription's name has the database's id, because an instance with another database would overtake the events that are set aside. */
-    private void createSubscription() {
+    private void defineSubscription() {
         requireNoOtherSubscription();
         WebhooksConfig.EventFilter selection = destination.filter();
         List<String> types = selection.types().isEmpty()
@@ -109,26 +110,39 @@ public final class DestinationSender {
                         .distinct()
                         .toList();
         var filter = new Filter(types, selection.agentIds(), selection.queues(), List.of(), List.of());
-        client.getSubscriptions()
-                .createSubscription(
-                        subscriptionName,
-                        filter,
-                        destination.start(),
-                        destination.partitions(),
-                        Subscription.Order.CAUSAL)
-                .join();
+        Subscriptions subscriptions = client.getSubscriptions();
+        if (listSubscriptionNames().contains(subscriptionName)) {
+            subscriptions.changeFilter(subscriptionName, filter).join();
+            subscriptions
+                    .changePartitions(subscriptionName, destination.partitions(), Subscription.Order.CAUSAL)
+                    .join();
+        } else {
+            subscriptions
+                    .createSubscription(
+                            subscriptionName,
+                            filter,
+                            destination.start(),
+                            destination.partitions(),
+                            Subscription.Order.CAUSAL)
+                    .join();
+        }
         requireNoOtherSubscription();
     }
 
     private void requireNoOtherSubscription() {
-        for (Subscription other : client.getSubscriptions().listSubscriptions().join()) {
-            if (other.getName().matches(name + "\\.[0-9a-f]{8}")
-                    && !other.getName().equals(subscriptionName)) {
+        for (String otherName : listSubscriptionNames()) {
+            if (otherName.matches(name + "\\.[0-9a-f]{8}") && !otherName.equals(subscriptionName)) {
                 throw new ConfigException(
                         "The destination %s has the subscription %s, which belongs to another database. All instances must share one. If that database is lost, delete the subscription."
-                                .formatted(name, other.getName()));
+                                .formatted(name, otherName));
             }
         }
+    }
+
+    private List<String> listSubscriptionNames() {
+        return client.getSubscriptions().listSubscriptions().join().stream()
+                .map(Subscription::getName)
+                .toList();
     }
 
     private long preparePartition(int partition, long cursor) throws InterruptedException {
