@@ -33,6 +33,9 @@ already did, for masking, so that result is now the only time, and it goes into 
 a fast wall clock and the bounds in the progress request are gone. One bound had to return: the estimate is early by the least delay, so an instant answer could precede its leg's
 creation, and 8 of 2,970 bills of the billing example's test were 1-10 ms shorter than the phone's record. A leg's time is now at least that of its first directive.
 
+The estimate keeps each node's highest recent sample, because a delay only lowers one. After the cluster's clock had stepped back, the trunk therefore dated signals in the future for up to 10 s,
+which 1 of 2,000 simulation seeds found. A request now carries its node's clock offset, whose change tells a step from a delay.
+
 `SignalTime` was to be deleted, and stays (32 lines). Bills of posted signals use `occurred_at`, and without its shift a sender whose clock is 10 s slow would lose 10 s of
 every bill, where it now loses none. Gateways also need it to replay stored events.
 
@@ -87,6 +90,16 @@ Two older scripts still fail by design: that of signals-4 expects keys in clear 
 The code did not shrink as planned: the call engine, the shard and the trunk client have about 600 more lines. Corrections added about 650, and `TimedInput` keeps 150.
 
 ## Other causes
+
+Once the simulation could cut off a trunk for seconds, it found these too:
+
+- A replayed hangup released a peer at a later join before that peer's own signals up to the join had run. The replay now makes it wait, as an owner does.
+- A stream that opened between an estimated hangup and the end of its call forgot the call, and missed the correction. A matcher now keeps the calls that it starts with.
+- A restarted trunk that first called a leg unknown could get a phone for it from a later directive, and its record then "corrected" the bill. Such a leg's estimate is now final.
+- A leg's own signal did not count as its watermark, and a leg whose ring timeout had already fired held back that of its call. Both gave needless estimates.
+- An attended transfer billed a dropped leg of its other source past an overdue ring deadline.
+
+From before:
 
 - Seeds 2852 and 2864: a delayed departure marked every later figure of its action as an estimate, including the bill of the leg whose hangup had only fired the overdue timer. The mark now ends with that departure's releases.
 - Agents who answered after their caller's delayed hangup stayed connected if a third had left meanwhile, because their answers were compared with that later departure. If the call had dialed all of them

@@ -184,7 +184,7 @@ public final class TrunkClient {
         }
         // Only the periodic requests have a bounded rate.
         if (request.getLegIdsCount() == 0) {
-            clusterTime.recordSample(request.getNodeId(), request.getTimeMicros(), scheduler.getMonotonicMicros());
+            clusterTime.recordRequest(request, scheduler.getMonotonicMicros());
         }
         List<TrunkLeg> requestedLegs = request.getLegIdsList().stream()
                 .map(legs::get)

@@ -2,7 +2,10 @@ package io.callswitch.phones;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.callswitch.protocol.proto.ProgressRequest;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ClusterTimeEstimatorTest {
     private final ClusterTimeEstimator estimator = new ClusterTimeEstimator();
@@ -20,6 +23,24 @@ class ClusterTimeEstimatorTest {
         recordRounds(1, 60_000_000);
         recordRounds(1, 5000);
         assertThat(estimator.toClusterMicros(0)).isEqualTo(5000);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0,60000000", "-60000000,0"})
+    void followsBackwardStepAtOnceButNoDelay(long stepMicros, long expectedMicros) {
+        var request = ProgressRequest.newBuilder().setNodeId("switch-1");
+        estimator.recordRequest(
+                request.setTimeMicros(70_000_000)
+                        .setClockOffsetMicros(69_000_000)
+                        .build(),
+                10_000_000);
+        estimator.recordRequest(
+                request.setTimeMicros(70_200_000 + stepMicros)
+                        .setClockOffsetMicros(69_000_000 + stepMicros)
+                        .build(),
+                stepMicros == 0 ? 70_200_000 : 10_200_000);
+
+        assertThat(estimator.toClusterMicros(0)).isEqualTo(expectedMicros);
     }
 
     @Test

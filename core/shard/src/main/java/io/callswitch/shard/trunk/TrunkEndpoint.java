@@ -172,8 +172,10 @@ public final class TrunkEndpoint {
     /** Asks the trunk for a report, which {@link Owners#handleProgress} receives unless a message is lost. */
     public void requestProgress(String trunkName, ProgressRequest.Builder builder) {
         Trunk trunk = getTrunk(trunkName);
+        long timeMicros = replication.getClusterTimeMicros();
         ProgressRequest request = builder.setNodeId(nodeId)
-                .setTimeMicros(replication.getClusterTimeMicros())
+                .setTimeMicros(timeMicros)
+                .setClockOffsetMicros(timeMicros - scheduler.getMonotonicMicros())
                 .build();
         if (trunk.isInboundLinked()) {
             links.sendOverLink(trunk, request);
