@@ -80,10 +80,12 @@ the code of its time; [the manual](../README.md#documentation) describes today's
 [feed-throughput](decisions/feed-throughput.md),
 [direct-merge](decisions/direct-merge.md),
 [event-store](decisions/event-store.md),
+[query-indexes](decisions/query-indexes.md),
 [call-history](decisions/call-history.md)
 
 ## Delivery and SDKs
 
+[one-delivery-path](decisions/one-delivery-path.md),
 [fan-out](decisions/fan-out.md),
 [delivery-rounds](decisions/delivery-rounds.md),
 [delivery-at-high-rates](decisions/delivery-at-high-rates.md),

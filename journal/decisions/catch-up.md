@@ -1,5 +1,7 @@
 # Catch-up
 
+This describes the path that [one delivery path](one-delivery-path.md) replaced.
+
 ## Problem
 
 Two loads read stored events. One consumer that is 90 s behind needs 2.25 million events rendered as fast as possible. The consumers of a failed
