@@ -33,7 +33,9 @@ public record StorageSettings(
     }
 
     public static StorageSettings createDefault() {
-        return new StorageSettings(256 * KIB, 8 * MIB, 32L * MIB, 256 * KIB, 5_000, 16L * MIB, 16 * MIB, 200_000);
+        // Followers apply their entries about 0.1 s late, and 16 MiB hold 0.2 s of a switch node at 200,000 events/s.
+        long cacheBytes = Math.clamp(Runtime.getRuntime().maxMemory() / 512, 16L * MIB, 64L * MIB);
+        return new StorageSettings(256 * KIB, 8 * MIB, 32L * MIB, 256 * KIB, 5_000, cacheBytes, 16 * MIB, 200_000);
     }
 
     /** Returns sizes at which a short simulation reaches recycling, copy-forward and cache misses. */
