@@ -82,7 +82,12 @@ public interface Scheduler {
         task.run();
     }
 
-    /** Returns the interval between this thread's rounds while it is busy. */
+    /** Returns the lowest result of {@link #getRoundIntervalMicros}. */
+    default long getMinRoundIntervalMicros() {
+        return getRoundIntervalMicros();
+    }
+
+    /** Returns the interval between this thread's rounds while it is busy, which may follow its load. */
     default long getRoundIntervalMicros() {
         return 0;
     }

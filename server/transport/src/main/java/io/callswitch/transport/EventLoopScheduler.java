@@ -264,6 +264,11 @@ public final class EventLoopScheduler implements Scheduler, AutoCloseable {
     }
 
     @Override
+    public long getMinRoundIntervalMicros() {
+        return roundClock.getMinIntervalMicros();
+    }
+
+    @Override
     public long getRoundIntervalMicros() {
         return roundClock.getIntervalMicros();
     }

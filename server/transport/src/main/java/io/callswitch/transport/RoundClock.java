@@ -40,6 +40,10 @@ public final class RoundClock {
         return Math.min(intervals.minMicros() * Math.max(loadFactor, sizeFactor), intervals.maxMicros());
     }
 
+    long getMinIntervalMicros() {
+        return intervals.minMicros();
+    }
+
     /** Sets the least interval that the load allows, as a multiple of the shortest. */
     void setLoadFactor(int factor) {
         loadFactor = factor;

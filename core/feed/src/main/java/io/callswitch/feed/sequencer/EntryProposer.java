@@ -70,7 +70,7 @@ public final class EntryProposer {
         term = log.getTerm();
         windowStartMicros = scheduler.getMonotonicMicros();
         proposal = new CycleEndTask(scheduler, this::proposeEntries);
-        gatherer = new RoundGatherer(scheduler, scheduler.getRoundIntervalMicros(), proposal::requestRun);
+        gatherer = new RoundGatherer(scheduler, scheduler.getMinRoundIntervalMicros(), proposal::requestRun);
         openEntry = new FeedEntryBuilder(settings.maxHoldbackBytes());
     }
 
