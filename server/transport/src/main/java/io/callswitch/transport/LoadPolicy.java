@@ -39,8 +39,8 @@ final class LoadPolicy {
     private enum Step {
         INLINE(1, 0.85),
         INLINE_LONG_ROUNDS(2, 0.85),
-        THREADS(2, 0.7),
-        THREADS_LONG_ROUNDS(4, 0.7),
+        THREADS(2, 0.55),
+        THREADS_LONG_ROUNDS(4, 0.62),
         THREADS_LONGEST_ROUNDS(8, Double.POSITIVE_INFINITY);
 
         final int intervalFactor;
@@ -98,8 +98,8 @@ final class LoadPolicy {
         return switch (step) {
             case INLINE, INLINE_LONG_ROUNDS -> step;
             case THREADS -> total < 0.95 ? Step.INLINE_LONG_ROUNDS : step;
-            case THREADS_LONG_ROUNDS -> findBusiest(load) < 0.55 ? Step.THREADS : step;
-            case THREADS_LONGEST_ROUNDS -> findBusiest(load) < 0.6 ? Step.THREADS_LONG_ROUNDS : step;
+            case THREADS_LONG_ROUNDS -> findBusiest(load) < 0.42 ? Step.THREADS : step;
+            case THREADS_LONGEST_ROUNDS -> findBusiest(load) < 0.5 ? Step.THREADS_LONG_ROUNDS : step;
         };
     }
 

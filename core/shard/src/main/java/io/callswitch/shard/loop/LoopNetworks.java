@@ -22,7 +22,7 @@ import java.util.function.ObjIntConsumer;
  */
 public final class LoopNetworks {
     /** A loop that is this far behind loses messages, as a full socket would. Their senders repeat them. */
-    private static final long MAX_PENDING_BYTES = 16 << 20;
+    private static final int MAX_DELAY_TICKS = 20;
 
     private final Network network;
     private final List<LoopNetwork> loops = new ArrayList<>();
@@ -96,7 +96,6 @@ public final class LoopNetworks {
         private final LoopLink link;
         private final PeerFormats formats;
         private final Map<Channel.Id, Receiver<MessageLite>> receivers = new EnumMap<>(Channel.Id.class);
-        private final PendingBytes pendingBytes = new PendingBytes();
 
         LoopNetwork(LoopLink link, PeerFormats formats) {
             this.link = link;
@@ -105,13 +104,8 @@ public final class LoopNetworks {
 
         void postMessage(String senderId, Channel<?> channel, MessageLite message) {
             Receiver<MessageLite> receiver = receivers.get(channel.id());
-            if (receiver != null && pendingBytes.getBytes() < MAX_PENDING_BYTES) {
-                int sizeBytes = message.getSerializedSize();
-                pendingBytes.addPosted(sizeBytes);
-                link.postToLoop(() -> {
-                    receiver.onMessage(senderId, message);
-                    pendingBytes.addHandled(sizeBytes);
-                });
+            if (receiver != null && link.getDelayTicks() < MAX_DELAY_TICKS) {
+                link.postToLoop(() -> receiver.onMessage(senderId, message));
             }
         }
 

@@ -15,6 +15,7 @@ import io.callswitch.server.http.ProblemJson;
 import io.callswitch.server.http.StreamConnection;
 import io.callswitch.server.http.StreamListener;
 import io.callswitch.server.http.WebSocketFrames;
+import io.callswitch.transport.MessageBatch;
 import io.netty.buffer.ByteBuf;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;

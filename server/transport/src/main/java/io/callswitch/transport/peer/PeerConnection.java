@@ -226,7 +226,7 @@ final class PeerConnection extends ByteToMessageDecoder {
         }
     }
 
-    private void closeAfterFailure(Throwable cause) {
+    void closeAfterFailure(Throwable cause) {
         if (!closed) {
             listener.onFailed(this, cause);
             close();

@@ -1,5 +1,6 @@
 package io.callswitch.transport.peer;
 
+import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
 import io.callswitch.protocol.Trunks;
 import io.callswitch.runtime.Channel;
@@ -9,10 +10,12 @@ import io.callswitch.runtime.PeerFormats;
 import io.callswitch.transport.ConnectionLimiter;
 import io.callswitch.transport.EventLoopScheduler;
 import io.callswitch.transport.HostPort;
+import io.callswitch.transport.MessageBatch;
 import io.callswitch.transport.RootCauses;
 import io.callswitch.transport.Sockets;
 import io.callswitch.transport.TlsIdentity;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.unix.Errors.NativeIoException;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -38,6 +41,7 @@ public final class PeerNetwork implements Network {
     private static final Logger LOGGER = LoggerFactory.getLogger(PeerNetwork.class);
     private static final int PARSE_BUFFER_BYTES = 256 * 1024;
     private static final long FAILURE_LOG_INTERVAL_MICROS = 1_000_000;
+    private static final int TRUNK_MESSAGE_PARSE_MICROS = 20;
     private static final int MAX_HANDSHAKE_COUNT = 128;
     private static final Duration HANDSHAKE_TIMEOUT_AT_LIMIT = Duration.ofSeconds(1);
 
@@ -46,6 +50,9 @@ public final class PeerNetwork implements Network {
     private final NetworkSettings settings;
     private final PeerFormats formats;
     private final RoundAlignment alignment;
+    /** A busy node has these parsed on its shards' threads. */
+    private final MessageBatch trunkMessages;
+
     private final Map<String, HostPort> dialAddresses;
     private final @Nullable Supplier<TlsIdentity> tls;
     private final String processId = UUID.randomUUID().toString();
@@ -72,6 +79,7 @@ public final class PeerNetwork implements Network {
         this.formats = new PeerFormats(scheduler, settings.release(), this::closeConnection);
         this.alignment = new RoundAlignment(scheduler.getRoundClock(), credentials.peerId());
         this.dialAddresses = dialAddresses;
+        this.trunkMessages = new MessageBatch(scheduler, TRUNK_MESSAGE_PARSE_MICROS);
         this.tls = credentials.tls();
     }
 
@@ -196,6 +204,17 @@ public final class PeerNetwork implements Network {
         scheduler.runGuarded(() -> registration.receiver().onMessage(senderId, message));
     }
 
+    /** Runs on any thread, and returns the task that delivers the message. */
+    private <M extends MessageLite> Runnable parseTrunkMessage(
+            Registration<M> registration, PeerConnection connection, byte[] bytes) {
+        try {
+            M message = registration.channel().parser().parseFrom(bytes);
+            return () -> registration.receiver().onMessage(connection.getPeerId(), message);
+        } catch (InvalidProtocolBufferException exception) {
+            return () -> connection.closeAfterFailure(exception);
+        }
+    }
+
     private record Registration<M extends MessageLite>(Channel<M> channel, Receiver<M> receiver) {}
 
     private final class ConnectionEvents implements PeerConnection.Listener {
@@ -234,7 +253,13 @@ public final class PeerNetwork implements Network {
                 throw new ProtocolException("a trunk may not use channel " + channelNumber);
             }
             Registration<?> registration = registrationsByChannel[channelNumber];
-            if (registration != null) {
+            if (registration == null) {
+                return;
+            }
+            if (connection.isTrunk() && (scheduler.getChildThreadCount() > 1 || !trunkMessages.isEmpty())) {
+                byte[] bytes = ByteBufUtil.getBytes(payload);
+                trunkMessages.addMessage(() -> parseTrunkMessage(registration, connection, bytes));
+            } else {
                 deliverPayload(registration, peerId, payload);
             }
         }

@@ -1,9 +1,8 @@
-package io.callswitch.server.commands;
+package io.callswitch.transport;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import io.callswitch.transport.EventLoopScheduler;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -22,7 +21,7 @@ class MessageBatchTest {
     /** The first message finishes last: after the other child loop's part, and after a later batch that is too small for a child loop. */
     @Test
     void passesResultsOnInOrderWhateverThreadConvertsThem() {
-        var batch = new MessageBatch(scheduler, 1);
+        var batch = new MessageBatch(scheduler, 7);
         var convertedCount = new AtomicInteger();
         var release = new CompletableFuture<Boolean>();
         List<Integer> results = new CopyOnWriteArrayList<>();

@@ -1,4 +1,4 @@
-package io.callswitch.server.commands;
+package io.callswitch.transport;
 
 import io.callswitch.runtime.CycleEndTask;
 import io.callswitch.runtime.Scheduler;
@@ -10,12 +10,12 @@ import java.util.Queue;
 import java.util.function.Supplier;
 
 /**
- * Collects the messages that one thread reads from or writes to its command sockets in a cycle. It converts them on other
+ * Collects the messages that one thread reads from or writes to its clients in a cycle. It converts them on other
  * threads if there are many, and then passes them on in their order.
  */
-final class MessageBatch {
-    /** Fewer messages cost less than their hand-off to a child loop. */
-    private static final int MIN_MESSAGES_PER_CHILD = 16;
+public final class MessageBatch {
+    /** Less work does not pay for its hand-off to a child loop. */
+    private static final int MIN_MICROS_PER_CHILD = 100;
 
     private final Scheduler scheduler;
     private final int microsPerMessage;
@@ -25,22 +25,29 @@ final class MessageBatch {
 
     private List<Supplier<Runnable>> conversions = new ArrayList<>();
 
-    MessageBatch(Scheduler scheduler, int microsPerMessage) {
+    public MessageBatch(Scheduler scheduler, int microsPerMessage) {
         this.scheduler = scheduler;
         this.microsPerMessage = microsPerMessage;
         this.task = new CycleEndTask(scheduler, this::convertMessages);
     }
 
     /** {@code conversion} runs on any thread and must not throw. Its result runs on the scheduler. */
-    void addMessage(Supplier<Runnable> conversion) {
+    public void addMessage(Supplier<Runnable> conversion) {
         conversions.add(conversion);
         task.requestRun();
+    }
+
+    /** Returns whether every result has run. */
+    public boolean isEmpty() {
+        return conversions.isEmpty() && parts.isEmpty();
     }
 
     private void convertMessages() {
         List<Supplier<Runnable>> batch = conversions;
         conversions = new ArrayList<>(batch.size());
-        int childCount = Math.min(scheduler.getChildThreadCount(), batch.size() / MIN_MESSAGES_PER_CHILD);
+        int childCount = Math.min(
+                scheduler.getChildThreadCount(),
+                Math.min(batch.size(), batch.size() * microsPerMessage / MIN_MICROS_PER_CHILD));
         if (childCount > 0) {
             for (Part part : addParts(batch, childCount)) {
                 scheduler.runOnChildLoop(part::convertMessages, part::finish);
