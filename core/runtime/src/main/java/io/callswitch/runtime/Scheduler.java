@@ -113,8 +113,8 @@ public interface Scheduler {
         return 0;
     }
 
-    /** Runs {@code work} on any child loop, and then {@code callback} on this thread. A round waits for both, and for what the callback gives the loops. */
-    default void runOnChildLoop(Runnable work, Runnable callback) {
+    /** Runs {@code work} on a thread beside the child loops, and then {@code callback} on this thread. A round waits for both, and for what the callback gives the loops. */
+    default void runOnHelperLoop(Runnable work, Runnable callback) {
         work.run();
         execute(callback);
     }

@@ -26,6 +26,9 @@ final class ChildLoops implements AutoCloseable {
     private static final int MAX_INPUT_COUNT = 64;
 
     private final EventLoopScheduler parent;
+    /** Excludes the helper loop, which is the last of {@link #loops}. */
+    private final int loopCount;
+
     private final List<ChildLoop> loops = new ArrayList<>();
     private final List<ExecutorService> threads = new ArrayList<>();
     private final AtomicLongArray busyNanosByLoop;
@@ -35,7 +38,7 @@ final class ChildLoops implements AutoCloseable {
 
     // These belong to the parent's thread.
     private final Deque<Input> unfinishedInputs = new ArrayDeque<>();
-    private int nextLoopIndex;
+
     private long lastReadMicros;
     private long inlineNanos;
     private long sampleMicros;
@@ -50,24 +53,25 @@ final class ChildLoops implements AutoCloseable {
 
     ChildLoops(EventLoopScheduler parent, String name, int loopCount) {
         this.parent = parent;
-        this.busyNanosByLoop = new AtomicLongArray(loopCount);
+        this.loopCount = loopCount;
+        this.busyNanosByLoop = new AtomicLongArray(loopCount + 1);
         this.reportedNanosByLoop = new long[loopCount];
         this.policy = new LoadPolicy(loopCount);
         this.threadCount = loopCount;
         this.sampleMicros = parent.getMonotonicMicros();
-        for (int index = 0; index < loopCount; index++) {
+        for (int index = 0; index <= loopCount; index++) {
             loops.add(new ChildLoop(parent, this, index));
-            threads.add(ThreadWorker.createExecutor(name + "-" + (index + 1)));
+            threads.add(ThreadWorker.createExecutor(index < loopCount ? name + "-" + (index + 1) : "parser"));
         }
     }
 
     List<Scheduler> getLoops() {
-        return List.copyOf(loops);
+        return List.copyOf(loops.subList(0, loopCount));
     }
 
-    Scheduler selectNextLoop() {
-        nextLoopIndex = (nextLoopIndex + 1) % loops.size();
-        return loops.get(nextLoopIndex);
+    /** Returns the loop for short tasks that must not wait behind the others' work. It always has a thread of its own. */
+    Scheduler getHelperLoop() {
+        return loops.getLast();
     }
 
     /** Returns the number of threads that run the loops, or 0 if the parent's does. */
@@ -82,9 +86,10 @@ final class ChildLoops implements AutoCloseable {
             sampleLoad();
         }
         int count = threadCount;
-        if (count > 0) {
+        if (count > 0 || loopIndex == loopCount) {
             try {
-                threads.get(loopIndex % count).execute(cycle);
+                threads.get(loopIndex == loopCount ? loopIndex : loopIndex % count)
+                        .execute(cycle);
             } catch (RejectedExecutionException exception) {
                 if (!parent.getEventLoop().isShuttingDown()) {
                     throw exception;
@@ -109,7 +114,7 @@ final class ChildLoops implements AutoCloseable {
     /** Returns a total that has grown, since the previous call, by the busy time of the busiest thread. */
     long getBusiestMicros(long parentMicros) {
         long[] nanosByThread = new long[Math.max(1, threadCount)];
-        for (int index = 0; index < loops.size(); index++) {
+        for (int index = 0; index < loopCount; index++) {
             long nanos = busyNanosByLoop.get(index);
             nanosByThread[index % nanosByThread.length] += nanos - reportedNanosByLoop[index];
             reportedNanosByLoop[index] = nanos;

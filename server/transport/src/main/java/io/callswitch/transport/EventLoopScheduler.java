@@ -311,8 +311,8 @@ public final class EventLoopScheduler implements Scheduler, AutoCloseable {
 
     /** {@inheritDoc} The loops must exist. */
     @Override
-    public void runOnChildLoop(Runnable work, Runnable callback) {
-        Objects.requireNonNull(childLoops).selectNextLoop().execute(() -> {
+    public void runOnHelperLoop(Runnable work, Runnable callback) {
+        Objects.requireNonNull(childLoops).getHelperLoop().execute(() -> {
             work.run();
             executeInline(() -> {
                 hasLateInput = true;

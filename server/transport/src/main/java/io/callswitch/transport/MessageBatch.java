@@ -14,8 +14,8 @@ import java.util.function.Supplier;
  * threads if there are many, and then passes them on in their order.
  */
 public final class MessageBatch {
-    /** Less work does not pay for its hand-off to a child loop. */
-    private static final int MIN_MICROS_PER_CHILD = 100;
+    /** Less work does not pay for its hand-off to the helper loop. */
+    private static final int MIN_HELPER_MICROS = 100;
 
     private final Scheduler scheduler;
     private final int microsPerMessage;
@@ -45,13 +45,9 @@ public final class MessageBatch {
     private void convertMessages() {
         List<Supplier<Runnable>> batch = conversions;
         conversions = new ArrayList<>(batch.size());
-        int childCount = Math.min(
-                scheduler.getChildThreadCount(),
-                Math.min(batch.size(), batch.size() * microsPerMessage / MIN_MICROS_PER_CHILD));
-        if (childCount > 0) {
-            for (Part part : addParts(batch, childCount)) {
-                scheduler.runOnChildLoop(part::convertMessages, part::finish);
-            }
+        if (scheduler.getChildThreadCount() > 0 && (long) batch.size() * microsPerMessage >= MIN_HELPER_MICROS) {
+            Part part = addParts(batch, 1).getFirst();
+            scheduler.runOnHelperLoop(part::convertMessages, part::finish);
             return;
         }
         List<Part> added = addParts(batch, scheduler.countParallelParts((long) batch.size() * microsPerMessage));

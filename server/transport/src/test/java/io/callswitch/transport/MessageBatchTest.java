@@ -18,7 +18,7 @@ class MessageBatchTest {
     @AutoClose
     private final EventLoopScheduler scheduler = EventLoopScheduler.start("core", errors::add);
 
-    /** The first message finishes last: after the other child loop's part, and after a later batch that is too small for a child loop. */
+    /** The first batch finishes after a later one, which is too small for the helper loop. */
     @Test
     void passesResultsOnInOrderWhateverThreadConvertsThem() {
         var batch = new MessageBatch(scheduler, 7);
@@ -40,7 +40,7 @@ class MessageBatchTest {
         });
 
         try {
-            await().until(() -> convertedCount.get() == 51);
+            await().until(() -> convertedCount.get() == 1);
             assertThat(results).isEmpty();
         } finally {
             release.complete(true);

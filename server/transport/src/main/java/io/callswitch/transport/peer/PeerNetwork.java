@@ -50,7 +50,7 @@ public final class PeerNetwork implements Network {
     private final NetworkSettings settings;
     private final PeerFormats formats;
     private final RoundAlignment alignment;
-    /** A busy node has these parsed on its shards' threads. */
+    /** A busy node has these parsed on another thread. */
     private final MessageBatch trunkMessages;
 
     private final Map<String, HostPort> dialAddresses;
