@@ -26,8 +26,9 @@ final class CallModel {
     @Nullable
     Event previousHangup;
 
-    /** Whether the latest hangup that no peer caused is an estimate. */
-    boolean hasEstimatedCause;
+    /** The latest hangup that no peer caused. */
+    @Nullable
+    Event causingHangup;
 
     /** The highest version of the call's sources. */
     long baseVersion;

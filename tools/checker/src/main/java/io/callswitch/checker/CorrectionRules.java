@@ -43,7 +43,7 @@ final class CorrectionRules {
         }
         call.previousHangup = hangup;
         if (!hangup.data().reason().equals("peer_hangup")) {
-            call.hasEstimatedCause = hangup.data().estimated();
+            call.causingHangup = hangup;
         }
     }
 
@@ -133,9 +133,14 @@ final class CorrectionRules {
         long endMicros = Event.toMicros(hangup.data().endedAt());
         long previousMicros =
                 previous == null ? endMicros : Event.toMicros(previous.data().endedAt());
+        Event cause = call.causingHangup;
         boolean endsAtLaterAction = hangup.data().reason().equals("peer_hangup")
                 && (previousMicros < leg.aloneAtMicros
-                        || (!call.hasEstimatedCause && (endMicros == leg.aloneAtMicros || endMicros > previousMicros)));
+                        || (cause != null
+                                && !cause.data().estimated()
+                                && (endMicros == leg.aloneAtMicros
+                                        || endMicros
+                                                > Event.toMicros(cause.data().endedAt()))));
         leg.mayBeFinal =
                 endsAtLaterAction || !call.complete || hangup.data().reason().equals("data_loss");
         while (legs.size() > maxLegCount) {
