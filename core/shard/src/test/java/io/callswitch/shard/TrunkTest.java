@@ -17,6 +17,8 @@ import io.callswitch.testkit.SimulatedMachine;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class TrunkTest {
     private final TestCluster cluster = new TestCluster();
@@ -135,6 +137,7 @@ class TrunkTest {
 
     @Test
     void resendsOnlyTheCurrentDirectiveAfterAnUnacknowledgedBatch() {
+        trunk.reporting = true;
         trunk.acknowledging = false;
         for (Command.Type type : List.of(Command.Type.ANSWER, Command.Type.HOLD)) {
             cluster.sendCommand(call.getCallId(), cluster.createCommand(type).setLegId(call.getLegId()))
@@ -187,10 +190,11 @@ class TrunkTest {
                 .containsExactly(Event.Reason.TRUNK_LOST);
     }
 
-    @Test
-    void relaysDirectivesWhenOnlyTheLinkToTheTrunkIsCut() {
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void relaysDirectivesWhenOnlyTheLinkToTheTrunkIsCut(boolean hasReported) {
         trunk.reporting = true;
-        cluster.runFor(SECOND);
+        cluster.runFor(hasReported ? SECOND : 0);
         cluster.network.blockLink(cluster.getOwnerId(shard), TestTrunk.PEER_ID);
         cluster.runFor(4 * SECOND);
 

@@ -63,9 +63,9 @@ final class Trunk {
         this.initialInactiveMicros = initialInactiveMicros;
     }
 
-    /** Returns whether the direct link works in both directions. Before the first report, the connection itself shows that. */
+    /** Returns whether the direct link works in both directions. A link can be cut toward the trunk before its first report. */
     boolean isLinked() {
-        return isInboundLinked() && (progress == null || unansweredMicros < LINK_TIMEOUT_MICROS);
+        return isInboundLinked() && unansweredMicros < LINK_TIMEOUT_MICROS;
     }
 
     boolean isInboundLinked() {
