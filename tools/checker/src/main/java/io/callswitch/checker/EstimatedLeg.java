@@ -85,11 +85,12 @@ final class EstimatedLeg {
                 .max()
                 .orElseThrow();
         long latestMicros = Math.max(setUpMicros, computeLatestEndMicros(estimate));
-        if (endMicros > latestMicros + TOLERANCE_MICROS) {
+        if (endMicros - TOLERANCE_MICROS > latestMicros) {
             onError.accept("ended_at", "at most " + latestMicros);
         } else if (endMicros < setUpMicros
                 || streamCauses(corrected.reason(), estimate, endMicros)
-                        .noneMatch(cause -> isNear(endMicros, Math.max(setUpMicros, cause)))) {
+                        .noneMatch(
+                                cause -> isNear(endMicros, Math.max(setUpMicros, Math.min(cause, expiresAtMicros))))) {
             onError.accept("ended_at", "the time of a cause of reason " + corrected.reason());
         }
         if (!isAnswerValid(answerMicros, Event.toMicros(estimate.data().answeredAt()), endMicros)) {
