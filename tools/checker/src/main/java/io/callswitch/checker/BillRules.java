@@ -104,6 +104,8 @@ final class BillRules {
 
     /** Adds a signal that the leg's release overtook, also after {@link #addSkippedSignal}. */
     void addUnappliedSignal(Observation.Signal signal) {
+        hasUnorderedHold |=
+                signal.type().equals("hold") && signal.occurredAtMicros() < answerCommandMicros - TOLERANCE_MICROS;
         if (signal.type().endsWith("hold") && holds.mayBeOverruled(signal)) {
             holds.addSkippedSignal(unappliedHolds, signal, computeBilledMicros(signal), /* confirmed= */ true);
         } else if (signal.type().endsWith("hold")) {
