@@ -80,6 +80,7 @@ public record NodeUsage(double residentBytes, Map<String, Double> counters) {
         NodeUsage base = restarted ? ZERO : previous;
         Map<String, Double> totals = new HashMap<>(counters);
         current.counters.forEach((series, value) -> totals.merge(series, value - base.getCounter(series), Double::sum));
+        totals.remove(START_SECONDS);
         return new NodeUsage(Math.max(residentBytes, current.residentBytes), totals);
     }
 }

@@ -3,6 +3,7 @@ package io.callswitch.bench.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class ServerMetricsTest {
@@ -14,6 +15,15 @@ class ServerMetricsTest {
                 .addChange(beforeRestart, createUsage(3, 200, 4));
 
         assertThat(total).isEqualTo(createUsage(5, 300, 5));
+    }
+
+    @Test
+    void recognizesARestartByItsStartTimeAndKeepsThatOutOfTheTotals() {
+        var before = new NodeUsage(0, Map.of("process_start_time_seconds", 100.0, "callswitch_elections_total", 6.0));
+        var after = new NodeUsage(0, Map.of("process_start_time_seconds", 130.0, "callswitch_elections_total", 1.0));
+
+        assertThat(NodeUsage.ZERO.addChange(before, after).counters())
+                .isEqualTo(Map.of("callswitch_elections_total", 1.0));
     }
 
     @Test
