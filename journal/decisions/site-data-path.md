@@ -38,6 +38,21 @@ rounds and two syncs are the rest. What stands between these figures and the goa
 
 The bytes are two copies of each shard entry and two of each feed entry, uncompressed at this rate. The goal needs compression on long links.
 
+## The loss of a site
+
+One run of `site-loss` with 70% of the traffic in the east, at `--nodes 3 --scale 0.03` on three busy cores, had no violation. These are the worst site's figures, in ms.
+
+| Fault | Stall | p99 from 3 s on, with east; central; west lost | Stall at the return |
+| --- | --- | --- | --- |
+| Kill | 1,057 | 206; 287; 158 | 778 |
+| Partition | 1,540 | 206; 276; 159 | 444 |
+| Outbound cut | 1,524 | 206; 270; 182 | 492 |
+| Flapping | 1,516 | **510**; 272; 210 | 444 |
+| Drain | 721 | 249; 230; 174 | 379 |
+
+The one miss is in the east's own consumers. One of their 101 streams reconnected 8.7 s into that fault, so it was on the flapping gateway again; I did not find out why.
+Nothing here shortened the detection of a silent loss, which is most of its stall.
+
 ## 1. Own a call where it starts
 
 A request id must select one shard from any node, so the client searches for an id. The server lists the shards to use, which keeps the policy out of both SDKs.
