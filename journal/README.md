@@ -127,6 +127,7 @@ the code of its time; [the manual](../README.md#documentation) describes today's
 [replication-simulation](decisions/replication-simulation.md),
 [audit](decisions/audit.md),
 [checker-throughput](decisions/checker-throughput.md),
+[checking-corrections](decisions/checking-corrections.md),
 [load-generator](decisions/load-generator.md),
 [generator-cpu](decisions/generator-cpu.md),
 [generator-profile](decisions/generator-profile.md),
