@@ -96,6 +96,10 @@ the code of its time; [the manual](../README.md#documentation) describes today's
 [stream-compression](decisions/stream-compression.md),
 [application-isolation](decisions/application-isolation.md),
 [partitioned-subscriptions](decisions/partitioned-subscriptions.md),
+[client-barriers](decisions/client-barriers.md),
+[subscription-changes](decisions/subscription-changes.md),
+[slow-handlers](decisions/slow-handlers.md),
+[java-sdk-addresses](decisions/java-sdk-addresses.md),
 [descriptor-budget](decisions/descriptor-budget.md),
 [java-sdk-failover](decisions/java-sdk-failover.md),
 [typescript-sdk](decisions/typescript-sdk.md),

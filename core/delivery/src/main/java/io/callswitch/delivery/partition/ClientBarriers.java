@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * as soon as the sink is writable, and the consumer keeps reading while it has nothing to run. So the event is handled, and the cursor passes it.
  *
  * <p><b>Memory.</b> A consumer that keeps reading holds at most {@link #windowBytes} and one write from its oldest delayed event on. A barrier
- * that an earlier connection has sent closes the window, so reconnects do not add to that.
+ * that an earlier connection has sent closes the window, so reconnects do not add to that. See journal/decisions/client-barriers.md.
  */
 final class ClientBarriers {
     /** The window closes at this many delayed calls too, which bounds a message to about 20 KB. */
