@@ -41,7 +41,7 @@ no controlled comparison, and no change was measured alone.
 
 The three gateways used 3.9 cores: 2.0 for the delivery threads, 0.2 for their helpers, 0.9 for the core threads and 0.2 for metrics.
 
-| Percent of a delivery thread's samples, on a starved machine | At 7,500 events/s, with 200 live streams | While 4,700 streams connect |
+| Percent of a delivery thread's samples, on a starved machine | At 7,500 events/s, with 100 live streams | While 4,700 streams connect |
 | --- | --- | --- |
 | Writing events, nearly all in `send` | 51 | 10 |
 | Matching and rendering | 22 | 12 |

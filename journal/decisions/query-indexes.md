@@ -11,7 +11,7 @@ The next limit was the four running snapshots of an application, because each wa
 queue, in which 128 share a replay. The index was not measured without that change.
 
 With 400,000 calls and three gateways on 12 cores, one Java client got 4,900 a second when it offered 5,000, and 4,000-9,200 when it offered 10,000-30,000, in one run.
-No server thread was over 40% busy. That client has 128 connections to a node, and each request waits for a commit of the feed and for a replay.
+The three delivery threads together used up to 1.1 cores, so the client probably used one gateway. It has 128 connections to a node, and each request waits for a commit of the feed and for a replay.
 
 ## The journal of an old call
 
