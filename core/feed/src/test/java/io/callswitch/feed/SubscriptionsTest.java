@@ -6,6 +6,7 @@ import io.callswitch.feed.FeedListener.Cause;
 import io.callswitch.feed.proto.ConnectionStatus;
 import io.callswitch.feed.proto.FeedMessage;
 import io.callswitch.feed.proto.Filter;
+import io.callswitch.feed.proto.Operation;
 import io.callswitch.protocol.ClusterSetting;
 import io.callswitch.protocol.ErrorCode;
 import io.callswitch.protocol.Result;
@@ -14,6 +15,7 @@ import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -30,7 +32,7 @@ class SubscriptionsTest {
     }
 
     @Test
-    void seeksOnePartitionAndReportsAStallOnlyInFormat4() {
+    void seeksOnePartitionChangesAndReportsAStallOnlyInFormat4() {
         long epoch = learner.openConnection();
         var partition =
                 new SubscriptionClient(cluster, learner.nodeId(), learner.key().withPartition(0));
@@ -40,6 +42,10 @@ class SubscriptionsTest {
         assertThat(reportStall.get().holder().connection().getStatus().getStalled())
                 .isFalse();
         assertThat(cluster.awaitResult(partition.seek(0)).toString()).contains("needs format 4");
+        var change = Operation.Change.newBuilder().setPartitionCount(2).build();
+        Consumer<Consumer<Result<Subscription>>> sendChange =
+                callback -> learner.getSubscriptions().change(learner.key(), change, callback);
+        assertThat(cluster.awaitResult(sendChange).toString()).contains("needs format 4");
 
         cluster.getMachine(learner.nodeId())
                 .getProcess()
@@ -50,6 +56,7 @@ class SubscriptionsTest {
 
         assertThat(reportStall.get().holder().connection().getStatus()).isEqualTo(stalled);
         assertThat(cluster.awaitValue(partition.seek(0)).consumerEpoch()).isGreaterThan(epoch);
+        assertThat(cluster.awaitValue(sendChange).partitions()).hasSize(2);
     }
 
     @Test

@@ -3,6 +3,7 @@ package io.callswitch.feed.subscription;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.callswitch.feed.FeedListener;
+import io.callswitch.feed.SubscriptionKey;
 import io.callswitch.feed.proto.FeedSnapshot;
 import io.callswitch.feed.proto.Filter;
 import io.callswitch.feed.proto.Operation;
@@ -35,6 +36,40 @@ class SubscriptionTableTest {
         assertThat(tryPut("archive", "s6", 0))
                 .as("an entry that was logged with no budget")
                 .isTrue();
+    }
+
+    @Test
+    void keepsAPendingChangeThroughASnapshotAndMovesItWithTheCursors() {
+        var key = new SubscriptionKey("archive", "s0");
+        tryPut("archive", "s0", 0);
+        tryApply("archive", "s0", Operation.newBuilder().setSeekOffset(4));
+        tryApply(
+                "archive",
+                "s0",
+                Operation.newBuilder().setChange(Operation.Change.newBuilder().setPartitionCount(2)));
+        var snapshot = FeedSnapshot.newBuilder();
+        table.writeState(snapshot);
+        var restored = new SubscriptionTable(snapshot.build(), new FeedListener() {});
+
+        restored.moveCursors(100, 0);
+        restored.applyOperation(
+                Operations.setKey(Operation.newBuilder(), key)
+                        .setSeekOffset(109)
+                        .build(),
+                100,
+                120);
+        assertThat(restored.findSubscription(key).hasPendingChange()).isTrue();
+
+        restored.applyOperation(
+                Operations.setKey(Operation.newBuilder(), key)
+                        .setSeekOffset(110)
+                        .build(),
+                100,
+                120);
+        restored.moveCursors(100, 0);
+        assertThat(restored.findSubscription(key).getPartitionsList())
+                .hasSize(2)
+                .allMatch(partition -> partition.getAckedOffset() == 210 && partition.getDefinitionOffset() == 210);
     }
 
     private boolean tryPut(String application, String name, long maxTableBytes) {
