@@ -37,11 +37,13 @@ the code of its time; [the manual](../README.md#documentation) describes today's
 
 [threads](decisions/threads.md),
 [parallel-stages](decisions/parallel-stages.md),
+[shard-loops](decisions/shard-loops.md),
 [staged-actions](decisions/staged-actions.md),
 [flat-actions](decisions/flat-actions.md),
 [switch-cpu](decisions/switch-cpu.md),
 [adaptive-rounds](decisions/adaptive-rounds.md),
 [round-interval](decisions/round-interval.md),
+[load-following-rounds](decisions/load-following-rounds.md),
 [round-stalls](decisions/round-stalls.md),
 [request-routing](decisions/request-routing.md),
 [owner-routing](decisions/owner-routing.md),

@@ -12,9 +12,9 @@ class LargeRoundTest {
     private final TestCluster cluster = new TestCluster();
     private final CommandResult call = cluster.createCallIn(0);
 
-    /** A lane holds a bounded size of entries, and continues in the same cycle. */
+    /** A loop holds a bounded size of unappended entries, and continues once they are appended. */
     @Test
-    void runsMoreBytesThanALaneHoldsInOrderAndWithoutATick() {
+    void runsMoreBytesThanALoopHoldsInOrderAndWithoutATick() {
         for (int run = 0; run < 6; run++) {
             long startMicros = cluster.simulation.getNowMicros();
             assertSucceedInOrder(sendUpdatesInOneCycle(20, 30_000));
@@ -24,7 +24,7 @@ class LargeRoundTest {
     }
 
     @Test
-    void exceedsTheLimitOfTheLogByAtMostWhatALaneHolds() {
+    void exceedsTheLimitOfTheLogByAtMostWhatALoopHolds() {
         for (int run = 0; run < 4; run++) {
             long previousCount = cluster.getCounter("shard_entries");
             List<Response<CommandResult>> responses = sendUpdatesInOneCycle(100, 30_000);

@@ -17,7 +17,7 @@ final class HeapSizer {
     private static final long MIN_HEADROOM_BYTES = 128L << 20;
 
     /** The headroom lasts this long at the recent allocation rate. A busy node would otherwise collect without a pause. */
-    private static final long CYCLE_INTERVAL_SECONDS = 3;
+    private static final long CYCLE_INTERVAL_SECONDS = 6;
 
     /** ZGC starts this many major cycles at fixed fractions of its limit. A low limit gets them done before the traffic. */
     private static final int WARM_UP_CYCLE_COUNT = 3;

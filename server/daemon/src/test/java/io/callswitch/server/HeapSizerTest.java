@@ -7,7 +7,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class HeapSizerTest {
     @ParameterizedTest
-    @CsvSource({"0, 0, 128", "40, 10, 188", "1000, 0, 1628", "1000, 100, 1800", "1000, 1000, 3500"})
+    @CsvSource({"0, 0, 128", "40, 10, 188", "1000, 0, 1628", "1000, 100, 2100", "1000, 1000, 3500"})
     void addsHeadroomToTheRetainedSize(long retainedMib, long allocatedMibPerSecond, long expectedMib) {
         assertThat(HeapSizer.computeHeapBytes(retainedMib << 20, allocatedMibPerSecond << 20, 8000L << 20))
                 .isEqualTo(expectedMib << 20);
