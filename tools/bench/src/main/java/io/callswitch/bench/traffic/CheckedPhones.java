@@ -8,6 +8,7 @@ import io.callswitch.phones.TrunkLeg;
 import io.callswitch.phones.TrunkSettings;
 import io.callswitch.protocol.proto.Directive;
 import io.callswitch.protocol.proto.Signal;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -15,11 +16,18 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One trunk's scripted phones, recorded in the checker. Each leg has at most one signal in progress. */
 final class CheckedPhones implements TrunkClient.Listener {
+    private static final Map<Signal.Type, String> NAMES_BY_TYPE = Arrays.stream(Signal.Type.values())
+            .collect(Collectors.toMap(
+                    type -> type, type -> type.name().toLowerCase(Locale.ROOT).intern()));
+    private static final Map<String, Signal.Type> TYPES_BY_NAME =
+            NAMES_BY_TYPE.keySet().stream().collect(Collectors.toMap(NAMES_BY_TYPE::get, type -> type));
+
     private final String trunkName;
     private final Checker checker;
     private final TrunkClient trunk;
@@ -40,6 +48,10 @@ final class CheckedPhones implements TrunkClient.Listener {
                 runtime.getSwitchNodeIds(),
                 TrunkSettings.createDefault().withSite(site),
                 this);
+    }
+
+    static Signal.Type parseType(String name) {
+        return Objects.requireNonNull(TYPES_BY_NAME.get(name), name);
     }
 
     String getTrunkName() {
@@ -77,7 +89,7 @@ final class CheckedPhones implements TrunkClient.Listener {
         checker.recordSignal(
                 signal.getLegId(),
                 signal.getSignalSequence(),
-                signal.getType().name().toLowerCase(Locale.ROOT),
+                Objects.requireNonNull(NAMES_BY_TYPE.get(signal.getType())),
                 signal.getOccurredAtMicros(),
                 signal.getDigit(),
                 signal.getAppliedVersion());

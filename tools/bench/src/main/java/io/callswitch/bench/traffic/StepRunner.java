@@ -11,7 +11,6 @@ import io.callswitch.client.model.RequestIds;
 import io.callswitch.protocol.proto.Signal;
 import java.time.Duration;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -144,8 +143,7 @@ record StepRunner(
         }
 
         private Signal.Builder createSignal(Step step) {
-            Signal.Builder signal = Signal.newBuilder()
-                    .setType(Signal.Type.valueOf(step.getType().toUpperCase(Locale.ROOT)));
+            Signal.Builder signal = Signal.newBuilder().setType(CheckedPhones.parseType(step.getType()));
             step.with().forEach((name, template) -> {
                 String value = variables.resolveTemplate(template).toString();
                 switch (name) {
