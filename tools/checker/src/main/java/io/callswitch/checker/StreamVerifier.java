@@ -61,14 +61,14 @@ final class StreamVerifier {
     /** Adds the deliveries whose offsets and content hashes alternate in the first {@code length} of {@code values}. */
     synchronized void addDeliveries(long[] values, int length, long connectionNumber) {
         for (int index = 0; index < length; index += 2) {
-            new Step(values[index], true, (int) values[index + 1], connectionNumber).addTo(waitingSteps);
+            Step.addTo(waitingSteps, values[index], /* delivered= */ true, (int) values[index + 1], connectionNumber);
         }
         verifyAndLimitWaitingSteps();
     }
 
     /** Adds the server's claim that it has sent every match through {@code offset}. */
     synchronized void addProgress(long offset) {
-        new Step(offset, false, 0, 0).addTo(waitingSteps);
+        Step.addTo(waitingSteps, offset, /* delivered= */ false, 0, 0);
         verifyAndLimitWaitingSteps();
     }
 
@@ -221,7 +221,8 @@ final class StreamVerifier {
             return new Step(offset, (fields & DELIVERED_BIT) != 0, (int) fields, fields >>> CONNECTION_SHIFT);
         }
 
-        void addTo(LongQueue queue) {
+        /** Takes the fields, because the compiler does not remove the allocation of a step in a loop. */
+        static void addTo(LongQueue queue, long offset, boolean delivered, int contentHash, long connectionNumber) {
             queue.add(offset);
             queue.add((connectionNumber << CONNECTION_SHIFT)
                     | (delivered ? DELIVERED_BIT : 0)
