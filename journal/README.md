@@ -138,6 +138,9 @@ the code of its time; [the manual](../README.md#documentation) describes today's
 [generator-cpu](decisions/generator-cpu.md),
 [generator-profile](decisions/generator-profile.md),
 [generator-cache-misses](decisions/generator-cache-misses.md),
+[generator-scaling](decisions/generator-scaling.md),
+[divided-checking](decisions/divided-checking.md),
+[backlog-workloads](decisions/backlog-workloads.md),
 [benchmark-runner](decisions/benchmark-runner.md),
 [gray-faults-in-bench](decisions/gray-faults-in-bench.md),
 [sites-on-one-machine](decisions/sites-on-one-machine.md),
