@@ -90,14 +90,9 @@ public abstract class MessageConnection extends SimpleChannelInboundHandler<Obje
 
     public final void close() {
         detachListener();
-        // A channel whose socket could not be created, as at the file descriptor limit, has no event loop to close it
-        // on.
+        // A channel whose socket could not be created, as with no free file descriptor, has no event loop.
         if (getChannel().isRegistered()) {
-            // If no socket could be created, as with no free file descriptor, the channel has no event loop to close
-            // it.
-            if (getChannel().isRegistered()) {
-                getChannel().close();
-            }
+            getChannel().close();
         }
     }
 
