@@ -37,8 +37,12 @@ class SocketCreationTest extends ScriptedCluster {
                 .eventLoops(loops, FailingOnceChannel.class)
                 .build()) {
             client.consumeEvents(Filter.ALL).start(received::complete);
-            first.takeRequest().startStream(0, 0).sendMessages(formatEvent(1));
 
+            // The client abandons an attempt after 3 s, so on a busy machine a later one may get the events.
+            while (!received.isDone()) {
+                first.takeRequest().startStream(0, 0).sendMessages(formatEvent(1));
+                received.copy().completeOnTimeout(null, 5, TimeUnit.SECONDS).join();
+            }
             assertThat(received.get().getOffset()).isEqualTo(1);
             assertThat(HAS_FAILED).isTrue();
         } finally {
