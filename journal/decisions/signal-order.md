@@ -104,3 +104,5 @@ From before:
 - Seeds 2852 and 2864: a delayed departure marked every later figure of its action as an estimate, including the bill of the leg whose hangup had only fired the overdue timer. The mark now ends with that departure's releases.
 - Agents who answered after their caller's delayed hangup stayed connected if a third had left meanwhile, because their answers were compared with that later departure. If the call had dialed all of them
   by the hangup, they are now compared with the hangup.
+
+Seeds 2852, 2864 and 4722 now draw other schedules, so they no longer show their causes. `LateSignalTest` has a test for the first two, and the third has none.
