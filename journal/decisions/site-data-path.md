@@ -40,7 +40,21 @@ The bytes are two copies of each shard entry and two of each feed entry, uncompr
 
 ## The loss of a site
 
-One run of `site-loss` with 70% of the traffic in the east, at `--nodes 3 --scale 0.03` on three busy cores, had no violation. These are the worst site's figures, in ms.
+One run of `site-loss` at the full load on 32 cores had no violation, and missed three figures. It took 8.5 server cores. These are the worst site's figures, in ms.
+
+| Fault | Stall with east; central; west lost | p99 from 3 s on | Stall at the return |
+| --- | --- | --- | --- |
+| Kill | 877; 672; 428 | 175; 241; 139 | 696 |
+| Partition | **2,212**; 1,507; 1,376 | 180; 240; 155 | 627 |
+| Outbound cut | 1,425; 1,516; 1,417 | 179; 242; 154 | 514 |
+| Flapping | 1,475; 1,819; 1,409 | **365**; **651**; 179 | 510 |
+| Drain | 782; 557; 481 | 159; 189; 145 | 610 |
+| Required | 2,000, or 1,000 for a drain | 300 | 1,000 |
+
+With central lost, the p99 had been 358-401. None of the misses is diagnosed. The east's partition had 83 elections for 64 shards, so some groups needed a second one. Each flapping had about 100,
+so a site may win some back while it is connected. The 651 ms are of central's own consumers; the others had 224.
+
+One run with 70% of the traffic in the east, at `--nodes 3 --scale 0.03` on three busy cores, had no violation either.
 
 | Fault | Stall | p99 from 3 s on, with east; central; west lost | Stall at the return |
 | --- | --- | --- | --- |
@@ -50,7 +64,7 @@ One run of `site-loss` with 70% of the traffic in the east, at `--nodes 3 --scal
 | Flapping | 1,516 | **510**; 272; 210 | 444 |
 | Drain | 721 | 249; 230; 174 | 379 |
 
-The one miss is in the east's own consumers. One of their 101 streams reconnected 8.7 s into that fault, so it was on the flapping gateway again; I did not find out why.
+Its one miss is in the east's own consumers. One of their 101 streams reconnected 8.7 s into that fault, so it was on the flapping gateway again; I did not find out why.
 Nothing here shortened the detection of a silent loss, which is most of its stall.
 
 ## 1. Own a call where it starts
