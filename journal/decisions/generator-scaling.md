@@ -17,7 +17,7 @@ Both generators ran against those servers alternately, three times each, with 0 
 | Consumers, 6 | 14.3 | 13.1 | 40% | `recv` a third. An event has 15 deliveries, and 9 KB. |
 | The consumer that counts the feed | 2.1 | 1.7 | 26% | Parsing joins |
 | Checker, 10 | 12.1 | 12.2 | 22% | Parsing 27%, legs 23%, calls 21%, commands 16%, filters 12% |
-| Collector | 6.7 | 7.3 | | An event allocates 7.5 KB, of which no site has over a tenth. |
+| Collector | 6.7 | 7.3 | | An event allocates about 8 KB, of which no site has over a tenth. |
 | Cores in all, each run | 8.06, 8.19, 7.93 | 7.53, 7.80, 7.87 | | |
 | The worst group's p99, ms | 53, 56, 51 | 50, 53, 52 | | |
 
@@ -43,7 +43,7 @@ The candidate also had the trunk client and the SDK's consumer of 0.4.0, which d
 
 ## What stands in the way
 
-The profile is flat, and 60% of it is the SDK and the trunk client doing what the workload defines. Three larger steps remain, and each changes what a run exercises or measures:
+The profile is flat, and two thirds of it are the action and consumer threads, mostly in the SDK, the trunk client and the kernel. Three larger steps remain, and each changes what a run exercises or measures:
 
 | Step | Bound |
 | --- | --- |
