@@ -21,11 +21,12 @@ async function runPreviousBench(cluster: Cluster, stopSignal: AbortSignal): Prom
     join(previousLauncherPath, "../tools/bench/src/main/resources/workloads/every-command.yaml"),
     "utf8",
   );
-  // Release 0.3.0 counts no key within 1 s after the stop of a sensitive gather, and a stall can start the next payment that soon.
-  writeFileSync(workloadPath, workload.replace(/ {2}interrupted_payment:\n( {4}.*\n)+/, ""));
   const options = ["--cluster", cluster.filePath, `--workload=${workloadPath}`, "--scale=0.05", "--duration=15"];
   const env = { ...process.env, CALLSWITCH_JAVA_OPTS: "-Xmx1g" };
   for (let seed = 1; !stopSignal.aborted; seed++) {
+    // Release 0.3.0 counts no key within 1 s after the stop of a sensitive gather, and a stall can start a payment that soon.
+    const omittedActivity = seed % 2 === 0 ? "card_payment" : "interrupted_payment";
+    writeFileSync(workloadPath, workload.replace(new RegExp(`^ {2}${omittedActivity}:\\n( {4}.*\\n)+`, "m"), ""));
     await promisify(execFile)(previousLauncherPath, ["bench", "--quiet", "--no-faults", `--seed=${seed}`, ...options], {
       env,
     }).catch((error: Error & { stdout: string }) => assert.fail(`${error.message}\n${error.stdout}`));
