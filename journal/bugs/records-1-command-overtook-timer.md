@@ -10,5 +10,3 @@
   Making every command wait stalled each handoff (changes-3). Now only `hangup` waits, and only after an election that was no transfer, or an owner's stall of over 1 s (`savesPostedHangupFromOutageBeforeCommand`).
   It waits until 3 s after that outage, if the call has an older leg on the trunk `manual`. The legs stay live and billed meanwhile.
 - **Open:** A handoff within those 3 s ends the wait, because the next owner does not know of the outage (`savesPostedHangupFromOutageBeforeCommandDespiteHandoff`, an expected failure). A transfer that releases such a leg does not wait.
-
-Since [signal-order](../decisions/signal-order.md), what remains is a limit that [the guarantees](../../docs/applications/guarantees.md#8-each-signal-once-one-hangup-a-leg) state.

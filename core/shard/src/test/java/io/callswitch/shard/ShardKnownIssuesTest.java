@@ -202,7 +202,8 @@ class ShardKnownIssuesTest {
     }
 
     @Test
-    void rejectsPostedHangupThatArrivesAfterTheRelease() {
+    @ExpectedFailure(bug = "records-1", message = "retried hangup")
+    void savesPostedHangupFromOutageBeforeCommandDespiteHandoff() {
         Signal hangup = TestCluster.createSignal(call, 1, Signal.Type.HANGUP).toBuilder()
                 .setOccurredAtMicros(cluster.getMachine(GATEWAY).getWallMicros() + SECOND)
                 .build();
@@ -211,7 +212,7 @@ class ShardKnownIssuesTest {
         cluster.sendCommand(call.getCallId(), cluster.createCommand(Command.Type.HANGUP));
         cluster.runFor(SECOND / 2);
 
-        assertThat(cluster.sendSignal(hangup).awaitError()).isEqualTo(ErrorCode.INVALID_STATE);
+        assertThat(cluster.sendSignal(hangup).awaitError()).as("retried hangup").isNull();
     }
 
     @Test
