@@ -64,6 +64,10 @@ final class BillRules {
         return holds;
     }
 
+    boolean hasAnswerSignal() {
+        return answerSignalMicros != 0;
+    }
+
     boolean hasHangupSignal() {
         return hangupSignalMicros != 0;
     }

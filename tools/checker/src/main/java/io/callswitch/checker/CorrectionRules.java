@@ -71,12 +71,13 @@ final class CorrectionRules {
         return leg.lineage;
     }
 
-    /** Adds the record of a phone whose leg has an estimated {@code bill}. */
-    synchronized void addPhone(PhoneRecord phone, BillRules bill) {
-        EstimatedLeg leg = legs.get(phone.legId());
+    /** Adds the estimated {@code bill} of a finished leg, and its phone's record if there is one. */
+    synchronized void addBill(String legId, BillRules bill, @Nullable PhoneRecord phone) {
+        EstimatedLeg leg = legs.get(legId);
         if (leg != null) {
+            leg.answerSignaled = bill.hasAnswerSignal();
             leg.phone = phone;
-            leg.bill = bill;
+            leg.bill = phone == null ? null : bill;
         }
     }
 
@@ -85,11 +86,15 @@ final class CorrectionRules {
     }
 
     synchronized List<String> listUncorrectedLegIds() {
-        return trunkRestarted || hasEvictedLegs || legs.size() > MAX_REQUIRED_COUNT
+        return mayLackCorrections()
                 ? List.of()
                 : legs.keySet().stream()
                         .filter(legId -> getLeg(legId).lacksCorrection())
                         .toList();
+    }
+
+    private boolean mayLackCorrections() {
+        return trunkRestarted || hasEvictedLegs || legs.size() > MAX_REQUIRED_COUNT;
     }
 
     synchronized void finish() {
@@ -97,6 +102,11 @@ final class CorrectionRules {
             findings.report(
                     Rule.CORRECTION_MISSING,
                     getLeg(legId).hangup + " stays an estimate, although the trunk has " + getLeg(legId).phone);
+        }
+        if (mayLackCorrections()) {
+            legs.values().stream()
+                    .filter(EstimatedLeg::lacksCorrection)
+                    .forEach(_ -> findings.countUnverified(UnverifiedCause.UNCORRECTED_ESTIMATE));
         }
         legs.values().forEach(this::checkFigures);
     }

@@ -41,6 +41,9 @@ final class EstimatedLeg {
     /** Whether the action that created the call ended the leg, whose true end then depends on the legs of its source. */
     boolean endsInJoinOrSplit;
 
+    /** Whether the estimate has the time of an applied answer signal, which a correction must keep. */
+    boolean answerSignaled;
+
     /** Whether no record of a trunk can make the estimate exact. */
     boolean mayBeFinal;
 
@@ -51,13 +54,7 @@ final class EstimatedLeg {
                 && phone != null
                 && !phone.unused()
                 && bill != null
-                && !bill.mayHaveInexactHolds()
-                && peers.stream().noneMatch(peer -> peer.isCorrectedToEndBefore(aloneAtMicros));
-    }
-
-    /** Such a hangup ends its peers at the later join, split or departure, so their estimates are final. */
-    private boolean isCorrectedToEndBefore(long timeMicros) {
-        return correction != null && Event.toMicros(correction.data().endedAt()) < timeMicros;
+                && !bill.mayHaveInexactHolds();
     }
 
     /** Passes each field of the correction that is wrong to {@code onError}, with its expected value. */
@@ -93,7 +90,8 @@ final class EstimatedLeg {
                                 cause -> isNear(endMicros, Math.max(setUpMicros, Math.min(cause, expiresAtMicros))))) {
             onError.accept("ended_at", "the time of a cause of reason " + corrected.reason());
         }
-        if (!isAnswerValid(answerMicros, Event.toMicros(estimate.data().answeredAt()), endMicros)) {
+        if ((answerMicros != 0 && answerMicros < Event.toMicros(corrected.createdAt()))
+                || !isAnswerValid(answerMicros, Event.toMicros(estimate.data().answeredAt()), endMicros)) {
             onError.accept("answered_at", "that of the estimate or of " + phone);
         }
         if (bill != null && !bill.matchesCorrectedHold(corrected.holdMs(), answerMicros, endMicros)) {
@@ -102,6 +100,9 @@ final class EstimatedLeg {
     }
 
     private boolean isAnswerValid(long answerMicros, long estimatedMicros, long endMicros) {
+        if (answerSignaled) {
+            return answerMicros == estimatedMicros;
+        }
         if (phone == null) {
             // The trunk may have restarted after the correction, so the phone's answer is unknown.
             return estimatedMicros == 0 || (answerMicros != 0 && answerMicros <= estimatedMicros);

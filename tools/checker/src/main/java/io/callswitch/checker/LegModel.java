@@ -100,9 +100,9 @@ final class LegModel {
         bill.checkSkippedSignals(legId, phone);
         if (phone != null) {
             checkPhone(phone);
-            if (bill.isEstimated()) {
-                corrections.addPhone(phone, bill);
-            }
+        }
+        if (bill.isEstimated()) {
+            corrections.addBill(legId, bill, phone);
         }
     }
 

@@ -11,5 +11,7 @@ public enum UnverifiedCause {
     /** A response arrived after {@link CheckerSettings#finishedIdWindow}. */
     FINISHED_ID_WINDOW,
     /** A phone's record arrived after {@link CheckerSettings#phoneWindow}, or its leg is older than the history. */
-    PHONE_WINDOW
+    PHONE_WINDOW,
+    /** An estimate has no correction, which a restart of a trunk or more estimates than a shard remembers may explain. */
+    UNCORRECTED_ESTIMATE
 }

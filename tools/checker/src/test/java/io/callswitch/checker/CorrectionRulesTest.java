@@ -62,6 +62,7 @@ class CorrectionRulesTest extends TimelineFixture {
     @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
             f | @52,'talk_ms':51000                                                 | @2,'talk_ms':1000
             f | @52,'talk_ms':51000                                                 | @62,'talk_ms':61000
+            f | @1,'ended_at':@52,'talk_ms':51000                                   | @0.5,'ended_at':@52,'talk_ms':51500
             f | 51000                                                               | 50000
             f | 10000                                                               | 0
             f | @1,'ended_at':@52,'talk_ms':51000                                   | @5,'ended_at':@52,'talk_ms':47000
@@ -77,6 +78,13 @@ class CorrectionRulesTest extends TimelineFixture {
         addCorrection(wrongLegId, correctText, wrongText);
         addCorrection(wrongLegId.equals("f") ? "g" : "f", "", "");
         assertViolatedRules(Rule.CORRECTION_MISMATCH);
+    }
+
+    @Test
+    void countsUncorrectedEstimateAsUnverifiedAfterTrunkRestart() {
+        addCorrection("f", "", "");
+        checker.recordTrunkRestart();
+        assertThat(finishHistory().formatReport()).contains("1 unverified");
     }
 
     @ParameterizedTest
