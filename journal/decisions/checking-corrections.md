@@ -22,4 +22,4 @@ The rules were first written from [the manual](../../docs/applications/delayed-s
 ## What it does not check
 
 No event shows a ring deadline, so a correction with `ring_timeout`, or with `peer_hangup` after an unanswered peer, has only an upper bound. So has one for a leg that a join or split ended.
-After any restart of a trunk, no correction is required. The audit has no phone records, so it checks only a correction's order, labels and arithmetic.
+After any restart of a trunk, a missing correction only counts as unverified. The audit has no phone records, so it checks only a correction's order, labels and arithmetic.
