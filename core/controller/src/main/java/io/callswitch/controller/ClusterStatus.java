@@ -12,8 +12,10 @@ import io.callswitch.runtime.Release;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -59,7 +61,7 @@ public record ClusterStatus(
                         sites.stream().flatMap(SiteStatus::listWarnings),
                         releases.listWarnings(activeFormat, topology).stream(),
                         describeUnfinishedDrains(topology, reports),
-                        describeLeaderlessGroups(topology, leaders.keySet(), reports.keySet()))
+                        describeLeaderlessGroups(topology, leaders.keySet(), reports))
                 .flatMap(warnings -> warnings)
                 .toList();
         return new ClusterStatus(
@@ -98,14 +100,23 @@ public record ClusterStatus(
 
     /** A group whose majority is up elects a leader by itself, so it gets no advice. */
     private static Stream<String> describeLeaderlessGroups(
-            Topology topology, Set<Integer> ledGroupIds, Set<String> reportingNodeIds) {
+            Topology topology, Set<Integer> ledGroupIds, Map<String, NodeReport> reports) {
+        Map<String, Long> groupCounts = topology.getPlacementsList().stream()
+                .filter(placement -> placement.getGroupId() != Groups.CONTROLLER)
+                .flatMap(placement -> placement.getVoterIdsList().stream())
+                .collect(Collectors.groupingBy(nodeId -> nodeId, Collectors.counting()));
+        // A node with fewer replicas than groups may have lost its disk, and then cannot vote.
+        Set<String> intactNodeIds = reports.keySet().stream()
+                .filter(nodeId -> Objects.requireNonNull(reports.get(nodeId)).getReplicaCount()
+                        >= groupCounts.getOrDefault(nodeId, 0L))
+                .collect(Collectors.toSet());
         List<List<String>> voterLists = topology.getPlacementsList().stream()
                 .filter(placement -> !ledGroupIds.contains(placement.getGroupId()))
                 .<List<String>>map(GroupPlacement::getVoterIdsList)
                 .toList();
         boolean lacksMajority = voterLists.stream()
                 .anyMatch(voterIds ->
-                        2 * voterIds.stream().filter(reportingNodeIds::contains).count() <= voterIds.size());
+                        2 * voterIds.stream().filter(intactNodeIds::contains).count() <= voterIds.size());
         return voterLists.isEmpty()
                 ? Stream.empty()
                 : Stream.of("Groups without a leader: " + voterLists.size()
