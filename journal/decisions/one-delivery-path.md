@@ -48,7 +48,11 @@ The three gateways used 3.9 cores: 2.0 for the delivery threads, 0.2 for their h
 | Accepting, parsing and closing connections, and reading acknowledgments | 11 | 46 |
 | Starting streams, and timers | Under 5 | 18 |
 
-In `short-lag` on 20 cores, the consumer that was 3 s behind was live after 708 ms, and the live p99 was 42 ms. The 300 that were 90 s behind needed 18-23 s.
+A second run, at `5b83d0a9`, also had 0 violations. The outage took 2,827 ms and the CPU limit 0, with a p99 of 37 ms. **The 14,000 streams took 10,738 ms, against a limit of 5,000**, and
+10,236 of them reconnected, where none had in the first run. The live p99 was 114 ms. In between, `max_starting_streams` had risen from 2,048 to 8,192, on the guess that a refusal only wastes
+work. That was reverted, but the cause was not isolated, and the revert was not measured. One hypothesis is that thousands of lagging streams made a gateway degraded, so that it closed all its streams.
+
+In two runs of `short-lag` on 20 cores, the consumer that was 3 s behind was live after 708 and 761 ms, and the live p99 was 42 and 35 ms. The 300 that were 90 s behind needed 15-23 s.
 **The goals of 2 s, 50 ms and 0.2 s are missed.** Nothing here was run at 250,000 events/s or with 70,000 streams.
 
 With one gateway, one URL and a tenth of a core for its delivery thread, 2,900 streams took about 50 s to return after a pause, under load. The listener's queue

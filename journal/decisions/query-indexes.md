@@ -13,6 +13,8 @@ queue, in which 128 share a replay. The index was not measured without that chan
 With 400,000 calls and three gateways on 12 cores, one Java client got 4,900 a second when it offered 5,000, and 4,000-9,200 when it offered 10,000-30,000, in one run.
 The three delivery threads together used up to 1.1 cores, so the client probably used one gateway. It has 128 connections to a node, and each request waits for a commit of the feed and for a replay.
 
+In a second run, nine clients of nine applications got 5,000 a second with a p99 of 20-28 ms, and 19,950 of 20,000 with one of 236-362 ms. Each delivery thread then used 0.7 cores.
+
 ## The journal of an old call
 
 The search opened every newer segment, on the thread that stores events: 28 µs each, or 260 µs uncached, and a day has 1,280.
