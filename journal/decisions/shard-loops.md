@@ -3,7 +3,7 @@
 **Problem.** One `core` thread ended three switch nodes at 100,000 events/s on 32 cores. [Fork and join](parallel-stages.md) left about 20 µs an event on it, a
 restart replayed every shard on it, and heartbeats waited behind all of that. The target was 200,000 events/s with a p99 under 200 ms, at no cost at 25,000.
 
-**Result.** The defaults carry 149,000 events/s at a p99 of 100 ms, and `shift-change` costs no more than before. **200,000 is missed**: the cluster reaches that rate, and then collapses.
+**Result.** The defaults carry 175,700 events/s at a p99 of 130 ms, and `shift-change` costs no more than before. **200,000 is missed**: the cluster reaches that rate, and then collapses.
 
 ## Options
 
@@ -35,9 +35,13 @@ a letter. The new builds also have other changes of 0.4.0. No run that finished 
 | B | `--scale 6` | **149,300** | **28 / 100** | 12.3 | 1.89; 4.42; 0.32 |
 | B | `--scale 8`, profiled | 98,000 of 200,000 | 1,382 / 21,643 | 14.7 | 2.19; 5.41; 0.88 |
 | C | `--scale 7`; 8; 8 with `-Xms8g` | Collapsed; stopped unchecked | | | |
+| D | `--scale 7` | **175,700** | **55 / 130** | 12.9 | 1.61; 4.30; 0.42 |
+| D | `--scale 8` | Collapsed; stopped unchecked | | | |
 
 On A the gateways' delivery and the generator, which had not changed, also took 9-10% more than with 0.3.0. A profile puts the hand-offs at about 5% of the thread, and they allocate 2-3.5 KB an event.
-C's host withheld 909 s of CPU time in 302 s, against 18 s in 453 s on B. Only C had the `parser` thread and the present thresholds of the [rounds](load-following-rounds.md), so **those two have no clean figure**.
+C's host withheld 909 s of CPU time in 302 s, against 18 s in 453 s on B. C and D had the `parser` thread and the present thresholds of the [rounds](load-following-rounds.md), and C had half of the heap's headroom.
+Together, those two changes lowered the core threads from 12.7 µs an event on B to 9.2 on D, and the shards' from 29.6 to 24.5, for twice the median. `parser` took 2.7.
+On D, the step to 175,000 events/s had a p99 of up to 1.7 s for 12 s, before the measurement, and the generator was 21 ms late at p99.
 
 On B, `cluster-crash --duration 25` had its commands back after 8.2 s. The [profile of 0.3.0](profile-of-0.3.0.md) has 11.6-12.1 s, on other machines.
 
@@ -67,7 +71,7 @@ The hardware limit of one event is still about 1 ms. The first row is mostly a r
 
 ## What stands in the way of 200,000
 
-1. **The core thread** would be 84% busy, and the whole machine would need 27 of its 32 hardware threads. Much of the thread's work is for each shard and round, so longer rounds should lower that.
+1. **Little slack on the machine.** From D, the servers and the generator would need about 25 of its 32 hardware threads. The core thread would be only 61% busy, so the step, and not the steady rate, is the likely limit. A gradual rise was not tried.
 2. **A backlog feeds itself.** On B the cluster delivered 206,000 events/s five seconds after the step, at a p99 of 483 ms. Requests and signals are repeated after 500 ms. Then the switch nodes allocated 34 KB an event instead of 15,
    parsing of peers' and trunks' messages took 17% of the core thread, and there were 152 elections, whose cause was not found. Admission does not end that.
 3. **The step meets cold code and new memory.** The optimizing compiler still used a quarter of a core on each node, and the heaps grew by several GiB.
