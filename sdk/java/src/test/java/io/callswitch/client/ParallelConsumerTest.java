@@ -41,7 +41,11 @@ class ParallelConsumerTest extends ScriptedCluster {
                 .mapToObj(offset -> formatCallEvent(offset, "other" + offset % 100))
                 .toArray(String[]::new));
         stream.sendMessages(formatEvent(lastOffset - 1), formatCallEvent(lastOffset, "last"));
-        waitUntil(() -> handledOffsets.size() == lastOffset - 3);
+        waitUntil(() -> {
+            // A consumer with a backlog verifies its epoch, and starts no handler once that is unanswered for 4.5 s.
+            confirmWaitingAcks();
+            return handledOffsets.size() == lastOffset - 3;
+        });
         assertThat(consumer.getProcessedOffset()).isZero();
 
         var completion = consumer.stop();
@@ -86,7 +90,10 @@ class ParallelConsumerTest extends ScriptedCluster {
         }
         stream.sendMessages(formatBarriers("", 500));
 
-        waitUntil(() -> consumer.getProcessedOffset() == 500);
+        waitUntil(() -> {
+            confirmWaitingAcks();
+            return consumer.getProcessedOffset() == 500;
+        });
         stopConsumer(consumer);
     }
 
@@ -117,14 +124,18 @@ class ParallelConsumerTest extends ScriptedCluster {
         handlerLatch.countDown();
         var completion = consumer.stop();
         waitUntil(() -> {
-            while (!first.listWaitingRequests().isEmpty()) {
-                Exchange request = first.takeRequest();
-                if (request.getLine().endsWith("/acks")) {
-                    request.respond(200, "{}");
-                }
-            }
+            confirmWaitingAcks();
             return completion.isDone();
         });
+    }
+
+    private void confirmWaitingAcks() throws InterruptedException {
+        while (!first.listWaitingRequests().isEmpty()) {
+            Exchange request = first.takeRequest();
+            if (request.getLine().endsWith("/acks")) {
+                request.respond(200, "{}");
+            }
+        }
     }
 
     private Exchange takeStreamRequest() throws InterruptedException {
