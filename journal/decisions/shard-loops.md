@@ -105,3 +105,8 @@ none was made. A flatter layout was not built. In the order of their expected ga
 | A loop needs only its own part of a trunk's message | Any message shows that the trunk is reachable, so each loop gets at least an empty part. |
 | Heartbeats that never wait are only a gain | A stalled loop kept its shards for good. Its delay now counts in the node's health, and a transfer does not wait for it. |
 | The simulation's failures are the loops' | One was a link that is cut only toward a trunk, for which no node had ever used a relay. Another was an idle shard that logged a step of the clock 5 s late. |
+
+## The cost at the customer's size
+
+With the loops, the one delivery path, the new signal rules and the site data path together, `shift-change` took 4.05, 3.67 and 4.37 server cores, against 3.44, 3.43 and 3.77 for 0.3.0 in alternating runs.
+That is 7 to 18% more. An earlier run, before the `parser` thread and the last changes of the rounds, had shown no increase. Which change costs it is not isolated.

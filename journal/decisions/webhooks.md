@@ -32,3 +32,5 @@ success could ever count them out. The breaker now counts only first attempts.
 | Apache HttpClient 5 on virtual threads, one run | All | 5-17 / 71-117 ms |
 
 With 2,048 connections, 70% of the JDK client's samples were in `ConnectionPool.ExpiryList`, a linked list that every request scans twice.
+
+At the full 25,000 events/s on 32 quiet cores, three runs kept up with a p99 of 71-73 ms. The sender's 475 CPU seconds are about 300 µs an event, start included, which was not profiled further.
