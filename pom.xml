@@ -20,6 +20,7 @@
     <module>core/delivery</module>
     <module>core/history</module>
     <module>core/backup</module>
+    <module>core/trunk-client</module>
     <module>core/assembly</module>
     <module>server/transport</module>
     <module>server/console</module>

@@ -12,12 +12,7 @@
   <dependencies>
     <dependency>
       <groupId>io.callswitch</groupId>
-      <artifactId>callswitch-protocol</artifactId>
-      <version>${project.version}</version>
-    </dependency>
-    <dependency>
-      <groupId>io.callswitch</groupId>
-      <artifactId>callswitch-runtime</artifactId>
+      <artifactId>callswitch-trunk-client</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

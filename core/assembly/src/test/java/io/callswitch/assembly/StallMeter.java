@@ -4,13 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.callswitch.feed.EventBatch;
 import io.callswitch.feed.FeedListener;
-import io.callswitch.phones.TrunkLeg;
 import io.callswitch.protocol.proto.Command;
 import io.callswitch.protocol.proto.Event;
 import io.callswitch.protocol.proto.EventType;
 import io.callswitch.protocol.proto.Signal;
 import io.callswitch.testkit.DelayRange;
 import io.callswitch.testkit.LinkConditions;
+import io.callswitch.trunkclient.TrunkLeg;
 import java.util.List;
 import java.util.random.RandomGenerator;
 

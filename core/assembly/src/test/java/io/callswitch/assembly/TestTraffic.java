@@ -3,7 +3,6 @@ package io.callswitch.assembly;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.callswitch.controller.ClusterStatus;
-import io.callswitch.phones.TrunkLeg;
 import io.callswitch.protocol.Result;
 import io.callswitch.protocol.Trunks;
 import io.callswitch.protocol.proto.CallState;
@@ -12,6 +11,7 @@ import io.callswitch.protocol.proto.CommandResult;
 import io.callswitch.protocol.proto.Event;
 import io.callswitch.protocol.proto.Signal;
 import io.callswitch.shard.CallView;
+import io.callswitch.trunkclient.TrunkLeg;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.random.RandomGenerator;

@@ -59,6 +59,7 @@ class ArchitectureTest {
                 "history",
                 "backup",
                 "assembly",
+                "trunkclient",
                 "phones"
             })
     void keepsThreadsSocketsFilesAndClocksOutOfCore(String module) {

@@ -1,9 +1,9 @@
 package io.callswitch.launcher;
 
-import io.callswitch.phones.PhoneRecord;
-import io.callswitch.phones.TrunkClient;
 import io.callswitch.server.http.Json;
 import io.callswitch.transport.disk.FileOperations;
+import io.callswitch.trunkclient.PhoneRecord;
+import io.callswitch.trunkclient.TrunkClient;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;

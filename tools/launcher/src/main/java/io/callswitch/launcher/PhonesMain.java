@@ -1,12 +1,12 @@
 package io.callswitch.launcher;
 
 import io.callswitch.phones.PhoneSimulator;
-import io.callswitch.phones.TrunkClient;
-import io.callswitch.phones.TrunkSettings;
 import io.callswitch.protocol.Trunks;
 import io.callswitch.server.ProcessLifecycle;
 import io.callswitch.server.config.ConfigFiles;
 import io.callswitch.server.monitoring.Logging;
+import io.callswitch.trunkclient.TrunkClient;
+import io.callswitch.trunkclient.TrunkSettings;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;

@@ -4,7 +4,6 @@ import static io.callswitch.simulation.cluster.SimulationSettings.SECOND_MICROS;
 
 import io.callswitch.calls.WireCall;
 import io.callswitch.calls.json.EnumNames;
-import io.callswitch.phones.TrunkLeg;
 import io.callswitch.protocol.proto.CallState;
 import io.callswitch.protocol.proto.Event;
 import io.callswitch.protocol.proto.Role;
@@ -21,6 +20,7 @@ import io.callswitch.simulation.workload.RandomConsumers;
 import io.callswitch.simulation.workload.RandomTraffic;
 import io.callswitch.testkit.SimulatedMachine;
 import io.callswitch.testkit.Simulation;
+import io.callswitch.trunkclient.TrunkLeg;
 import java.util.List;
 import java.util.SortedMap;
 

@@ -2,12 +2,12 @@ package io.callswitch.bench.traffic;
 
 import io.callswitch.checker.Checker;
 import io.callswitch.launcher.TrunkRuntime;
-import io.callswitch.phones.PhoneRecord;
-import io.callswitch.phones.TrunkClient;
-import io.callswitch.phones.TrunkLeg;
-import io.callswitch.phones.TrunkSettings;
 import io.callswitch.protocol.proto.Directive;
 import io.callswitch.protocol.proto.Signal;
+import io.callswitch.trunkclient.PhoneRecord;
+import io.callswitch.trunkclient.TrunkClient;
+import io.callswitch.trunkclient.TrunkLeg;
+import io.callswitch.trunkclient.TrunkSettings;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;

@@ -2,7 +2,6 @@ package io.callswitch.simulation.workload;
 
 import io.callswitch.calls.Calls;
 import io.callswitch.calls.Commands;
-import io.callswitch.phones.TrunkLeg;
 import io.callswitch.protocol.ErrorCode;
 import io.callswitch.protocol.Problem;
 import io.callswitch.protocol.Result;
@@ -19,6 +18,7 @@ import io.callswitch.simulation.client.ApiClient;
 import io.callswitch.simulation.client.SimulatedPhones;
 import io.callswitch.simulation.cluster.SimulatedCluster;
 import io.callswitch.simulation.cluster.SimulationSettings;
+import io.callswitch.trunkclient.TrunkLeg;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;

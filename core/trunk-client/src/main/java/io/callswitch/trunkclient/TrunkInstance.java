@@ -1,4 +1,4 @@
-package io.callswitch.phones;
+package io.callswitch.trunkclient;
 
 import io.callswitch.protocol.Trunks;
 import io.callswitch.protocol.proto.Directive;

@@ -1,4 +1,4 @@
-package io.callswitch.phones;
+package io.callswitch.trunkclient;
 
 import java.util.Arrays;
 

@@ -1,4 +1,4 @@
-package io.callswitch.phones;
+package io.callswitch.trunkclient;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

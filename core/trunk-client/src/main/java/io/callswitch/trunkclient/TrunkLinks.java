@@ -1,4 +1,4 @@
-package io.callswitch.phones;
+package io.callswitch.trunkclient;
 
 import io.callswitch.protocol.Sites;
 import io.callswitch.protocol.proto.ClusterNode;
@@ -18,8 +18,8 @@ import java.util.List;
 import java.util.Map;
 
 /** A trunk's connections to the switch nodes: which node owns which shard, and one batch per node and cycle. */
-final class TrunkLinks {
-    static final Channel<TrunkMessage> CHANNEL = new Channel<>(Channel.Id.TRUNK, TrunkMessage.parser());
+public final class TrunkLinks {
+    public static final Channel<TrunkMessage> CHANNEL = new Channel<>(Channel.Id.TRUNK, TrunkMessage.parser());
 
     private static final int MAX_SIGNALS_PER_MESSAGE = 128;
 

@@ -1,4 +1,4 @@
-package io.callswitch.phones;
+package io.callswitch.trunkclient;
 
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toCollection;

@@ -1,4 +1,4 @@
-package io.callswitch.phones;
+package io.callswitch.trunkclient;
 
 import io.callswitch.protocol.CallIds;
 import io.callswitch.protocol.proto.Directive;
@@ -108,8 +108,7 @@ public final class TrunkLeg {
     }
 
     /** Returns null if this process has seen nothing of the leg but its release, because an earlier process may have had the phone. */
-    @Nullable
-    LegRecord createLegRecord() {
+    public @Nullable LegRecord createLegRecord() {
         return hadPhone
                 ? LegRecord.newBuilder()
                         .addAllSignals(billedSignals)
