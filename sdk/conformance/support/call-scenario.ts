@@ -24,6 +24,8 @@ async function runMediaScenario(control: CallControl): Promise<void> {
     to: "200",
     queue: "sales",
     attributes: { tier: { level: 1 } },
+    headers: { "X-Account": "17" },
+    media: "v=0",
     user_data: "ticket 1",
   });
   let signalSequence = 0;

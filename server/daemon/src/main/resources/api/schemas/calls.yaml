@@ -8,6 +8,7 @@ LegDetails:
     to: {$ref: '#/components/schemas/Name'}
     agent_id: {$ref: '#/components/schemas/Name'}
     keep_alone: {type: boolean}
+    headers: {type: object, additionalProperties: {type: string}}
     created_at: {$ref: '#/components/schemas/Time'}
     ringing_at: {$ref: '#/components/schemas/Time'}
     answered_at: {$ref: '#/components/schemas/Time'}

@@ -13,6 +13,8 @@ LegOptions:
     trunk: {$ref: '#/components/schemas/Name'}
     ring_timeout_ms: {$ref: '#/components/schemas/TimeoutMs'}
     keep_alone: {type: boolean, description: Keeps the leg when the other legs have left its call.}
+    headers: {type: object, additionalProperties: {type: string}, description: Signaling headers for the leg's trunk. At most 4 KiB.}
+    media: {type: string, description: An opaque media description that only trunks receive. At most 4 KiB.}
 CreateCallCommand:
   description: Starts a call with one leg. A trunk reports an arrival with `incoming`.
   allOf:

@@ -203,7 +203,7 @@ LegStateEvent:
     - type: object
       required: [type, leg_id, data]
       properties:
-        type: {type: string, enum: [leg.ringing, leg.answered, leg.held, leg.unheld, leg.muted, leg.unmuted]}
+        type: {type: string, enum: [leg.ringing, leg.answered, leg.held, leg.unheld, leg.muted, leg.unmuted, leg.media_changed]}
         leg_id: {$ref: '#/components/schemas/Name'}
         data: {$ref: '#/components/schemas/EventData'}
 RoleChangedData:
@@ -288,7 +288,7 @@ PlaybackFinishedData:
       properties:
         playback_id: {$ref: '#/components/schemas/Name'}
         leg_id: {$ref: '#/components/schemas/Name'}
-        reason: {type: string, enum: [completed, stopped, joined, hangup]}
+        reason: {type: string, enum: [completed, stopped, joined, hangup, failed]}
 PlaybackFinishedEvent:
   allOf:
     - $ref: '#/components/schemas/EventFields'
@@ -399,7 +399,7 @@ RecordingStoppedData:
     - type: object
       required: [reason, duration_ms]
       properties:
-        reason: {type: string, enum: [stopped, joined, hangup]}
+        reason: {type: string, enum: [stopped, joined, hangup, failed]}
         duration_ms: {$ref: '#/components/schemas/Count'}
         estimated:
           type: boolean

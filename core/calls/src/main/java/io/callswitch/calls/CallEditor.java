@@ -211,7 +211,7 @@ public final class CallEditor {
         int previousCount = directives.size();
         boolean replaced = created || !call.isActive();
         boolean deadlineChanged = replaced;
-        Directives.collectChanges(call, events, directives);
+        Directives.collectChanges(initialCall, call, events, directives);
         for (int index = 0; index < events.size(); index++) {
             deadlineChanged = deadlineChanged || CallReducer.mayChangeDeadline(call, events.get(index));
         }

@@ -126,6 +126,9 @@ public final class CallReducer {
                 if (call.getRecording().getRecordingId().equals(event.getRecordingId())) {
                     changes.clearRecording();
                 }
+                if (event.getSignalSequence() != 0) {
+                    updateLeg(call, event, changes);
+                }
             }
             case PLAYBACK_STARTED -> changes.addPlayback(event);
             case PLAYBACK_FINISHED -> finishPlayback(call, event, changes);
@@ -199,6 +202,7 @@ public final class CallReducer {
             case LEG_MUTED -> changes.setMuted(true);
             case LEG_UNMUTED -> changes.setMuted(false);
             case LEG_ROLE_CHANGED -> changes.setRole(event);
+            case LEG_MEDIA_CHANGED -> changes.setMedia(event);
             case GATHER_STARTED -> changes.setGather(event);
             case GATHER_FINISHED -> {
                 changes.clearGather();
@@ -213,7 +217,7 @@ public final class CallReducer {
             }
             case DTMF_RECEIVED -> collectDigit(leg, event, changes);
             case DTMF_SENT -> appendSentDigits(leg, event.getText(), changes);
-            case SPEECH_TRANSCRIBED, PLAYBACK_FINISHED -> {}
+            case SPEECH_TRANSCRIBED, PLAYBACK_FINISHED, RECORDING_STOPPED -> {}
             default -> throw createUnexpectedEvent(event, "has an unexpected type");
         }
         if (signalTime != null) {

@@ -18,6 +18,11 @@ public final class Commands {
         return !command.getOtherCallId().isEmpty();
     }
 
+    /** Returns whether an owner of release 0.3.0 would ignore a part of {@code command}. */
+    public static boolean needsFormat4(Command command) {
+        return command.getHeadersCount() > 0 || !command.getLegMedia().isEmpty();
+    }
+
     /**
      * Returns a checksum of everything but the request id, which detects {@code request_id_conflict}. Key order and
      * white space of the JSON body do not affect it.

@@ -5,14 +5,27 @@ import io.callswitch.calls.encoding.DirectiveWriter;
 import io.callswitch.protocol.Trunks;
 import io.callswitch.protocol.proto.CallState;
 import io.callswitch.protocol.proto.Directive;
+import io.callswitch.protocol.proto.EventType;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Set;
 
 /**
  * Derives directives from call state. A version is the call's version base plus its sequence, so it rises for each leg
  * through joins and splits with no counter in the leg. Legs on the manual trunk have no directives.
  */
 public final class Directives {
+    private static final Set<EventType> PEER_EVENT_TYPES = EnumSet.of(
+            EventType.LEG_CREATED,
+            EventType.LEG_ANSWERED,
+            EventType.LEG_HELD,
+            EventType.LEG_UNHELD,
+            EventType.LEG_MUTED,
+            EventType.LEG_UNMUTED,
+            EventType.LEG_ROLE_CHANGED,
+            EventType.LEG_MEDIA_CHANGED,
+            EventType.LEG_HANGUP);
 
     private Directives() {}
 
@@ -69,18 +82,31 @@ public final class Directives {
      *
      * @param call the state after {@code events}
      */
-    static void collectChanges(WireCall call, List<WireEvent> events, List<LegDirective> directives) {
-        boolean allLegsChanged = false;
+    static void collectChanges(
+            WireCall previousCall, WireCall call, List<WireEvent> events, List<LegDirective> directives) {
+        boolean peersChanged =
+                mayChangePeers(events) && (Peers.hasEndpointDetails(call) || Peers.hasEndpointDetails(previousCall));
+        boolean allLegsChanged = peersChanged;
         for (int index = 0; index < events.size(); index++) {
-            if (changesAllLegs(events.get(index))) {
+            WireEvent event = events.get(index);
+            if (changesAllLegs(event)) {
                 allLegsChanged = true;
-            } else {
-                collectLegChange(call, events.get(index), directives);
+            } else if (!peersChanged || event.getType() == EventType.LEG_HANGUP) {
+                collectLegChange(call, event, directives);
             }
         }
         if (allLegsChanged) {
             collectAll(call, directives);
         }
+    }
+
+    private static boolean mayChangePeers(List<WireEvent> events) {
+        for (int index = 0; index < events.size(); index++) {
+            if (PEER_EVENT_TYPES.contains(events.get(index).getType())) {
+                return true;
+            }
+        }
+        return false;
     }
 
     private static boolean changesAllLegs(WireEvent event) {
@@ -123,7 +149,8 @@ public final class Directives {
             case CREATED, RINGING, UNRECOGNIZED -> Directive.State.RING;
         };
         boolean recording = call.hasRecording() && !call.getRecording().getPaused();
-        ByteString encoded = DirectiveWriter.encodeDirective(call, leg, state, recording, selectPlaybacks(call, legId));
+        ByteString encoded = DirectiveWriter.encodeDirective(
+                call, leg, state, recording, selectPlaybacks(call, legId), Peers.findPeer(call, legId));
         directives.add(new LegDirective(
                 trunk, legId, call.getNumber(), call.getDirectiveVersion(), /* release= */ false, encoded));
     }

@@ -9,7 +9,7 @@ import io.callswitch.protocol.wire.WireReader;
 
 /** An encoded {@link Leg}. */
 public final class WireLeg extends WireMessage {
-    public static final int LAST_FIELD = Leg.HOLD_COMMAND_VERSION_FIELD_NUMBER;
+    public static final int LAST_FIELD = Leg.MEDIA_FIELD_NUMBER;
 
     WireLeg(byte[] bytes, int fieldOffset) {
         super(bytes, fieldOffset, LAST_FIELD);
@@ -50,6 +50,14 @@ public final class WireLeg extends WireMessage {
 
     public boolean isAnswered() {
         return Calls.isAnswered(getState());
+    }
+
+    boolean isHeld() {
+        return getState() == Leg.State.HELD;
+    }
+
+    boolean hasEndpointDetails() {
+        return hasField(Leg.HEADERS_FIELD_NUMBER) || hasField(Leg.MEDIA_FIELD_NUMBER);
     }
 
     public boolean isInbound() {

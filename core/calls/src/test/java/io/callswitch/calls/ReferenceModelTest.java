@@ -37,10 +37,12 @@ class ReferenceModelTest {
             }
         }
         assertThat(acceptedCommandTypes).containsExactlyInAnyOrderElementsOf(EnumNames.COMMAND_TYPES.getNames());
-        // Only a recovery causes call.resynchronized, and only an outage of a trunk bill.corrected.
+        // Only a recovery causes call.resynchronized, only an outage of a trunk bill.corrected, and only an adapter
+        // leg.media_changed.
         assertThat(emittedEventTypes)
                 .containsExactlyInAnyOrderElementsOf(EnumNames.EVENT_TYPES.getNames().stream()
-                        .filter(name -> !name.equals("call.resynchronized") && !name.equals("bill.corrected"))
+                        .filter(name -> !List.of("call.resynchronized", "bill.corrected", "leg.media_changed")
+                                .contains(name))
                         .toList());
     }
 

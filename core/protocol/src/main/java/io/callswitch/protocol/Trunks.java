@@ -13,6 +13,14 @@ public final class Trunks {
     /** The encoded size of a signal without its ids, number and time. It equals the limit of an HTTP request. */
     public static final int MAX_SIGNAL_CONTENT_BYTES = 64 * 1024;
 
+    /** The size of a leg's media description in UTF-8. */
+    public static final int MAX_MEDIA_BYTES = 4096;
+
+    /** The size of the names and values of a leg's headers in UTF-8, plus {@link #HEADER_OVERHEAD_BYTES} for each. */
+    public static final int MAX_HEADER_BYTES = 4096;
+
+    public static final int HEADER_OVERHEAD_BYTES = 4;
+
     /** The limit on the {@code delayed_leg_hashes} of a progress report. */
     public static final int MAX_DELAYED_LEG_COUNT = 8192;
 

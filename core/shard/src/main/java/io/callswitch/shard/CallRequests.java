@@ -11,6 +11,7 @@ import io.callswitch.protocol.proto.Signal;
 import io.callswitch.protocol.proto.SignalAck;
 import io.callswitch.replication.Replication;
 import io.callswitch.runtime.Environment;
+import io.callswitch.runtime.PeerFormats;
 import io.callswitch.shard.proto.CallRead;
 import io.callswitch.shard.routing.LocalShards;
 import io.callswitch.shard.routing.Reply;
@@ -30,9 +31,11 @@ public final class CallRequests {
     private final ClusterView cluster;
     private final RequestChannel channel;
     private final RequestRouter router;
+    private final PeerFormats formats;
 
     public CallRequests(Environment environment, Replication replication, ClusterView cluster, ShardSettings settings) {
         this.cluster = cluster;
+        this.formats = environment.network().getFormats();
         this.channel = new RequestChannel(environment, replication);
         this.router = new RequestRouter(environment, replication, cluster, channel, settings);
     }
@@ -60,6 +63,11 @@ public final class CallRequests {
 
     /** Runs a command whose request another thread has prepared. Only this method's result has {@code wait_micros}. */
     public void submitCommand(ShardRequest request, Consumer<Result<CommandResult>> callback) {
+        if (!formats.canWriteFormat4() && Commands.needsFormat4(request.getCommand())) {
+            callback.accept(Result.ofError(
+                    ErrorCode.UNAVAILABLE, "headers and media need every node and trunk to run release 0.4.0."));
+            return;
+        }
         submitRequest(
                 request.getApplicationKey(),
                 request.selectShard(cluster.getShardCount()),

@@ -5,6 +5,7 @@ import static io.callswitch.calls.encoding.EventDraft.createEvent;
 import io.callswitch.calls.CallEditor;
 import io.callswitch.calls.Calls;
 import io.callswitch.calls.WireCall;
+import io.callswitch.calls.WireLeg;
 import io.callswitch.calls.encoding.EventDraft;
 import io.callswitch.calls.encoding.EventPayload;
 import io.callswitch.protocol.proto.Command;
@@ -58,6 +59,16 @@ public final class Recordings {
                         .setEstimated(editor.isEndEstimated(recording.getEndedAtMicros()))
                         .build()))
                 .setReason(reason);
+    }
+
+    /** Ends the recording at the time when it came to include {@code leg}, whose trunk has recorded nothing. */
+    public static EventDraft createFailedEvent(CallEditor editor, WireLeg leg) {
+        WireCall call = editor.getCall();
+        Recording recording = call.getRecording();
+        long endMicros = Math.max(
+                recording.getStartedAtMicros(), Math.max(leg.getCreatedAtMicros(), call.getConnectedThroughMicros()));
+        return createStoppedEvent(
+                editor, recording.toBuilder().setEndedAtMicros(endMicros).build(), Reason.FAILED);
     }
 
     private static String formatNextRecordingId(CallEditor editor) {

@@ -74,7 +74,7 @@ public final class EstimateBuilder {
                 .clearReleasedLegs()
                 .clearEndedInheritedLegIds();
         for (Leg.Builder leg : reduced.getLegsBuilderList()) {
-            leg.clearGather().clearMasking().clearSentDigits();
+            leg.clearGather().clearMasking().clearSentDigits().clearHeaders().clearMedia();
         }
         return reduced;
     }

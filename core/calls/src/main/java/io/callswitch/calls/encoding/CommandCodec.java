@@ -47,6 +47,10 @@ public final class CommandCodec {
         output.writeBoolean(Command.KEEP_ON_FAILURE_FIELD_NUMBER, command.getKeepOnFailure());
         output.writeBoolean(Command.KEEP_ALONE_FIELD_NUMBER, command.getKeepAlone());
         output.writeVarint(Command.INTER_DIGIT_TIMEOUT_MS_FIELD_NUMBER, command.getInterDigitTimeoutMs());
+        for (int index = 0; index < command.getHeadersCount(); index++) {
+            output.writeMessage(Command.HEADERS_FIELD_NUMBER, command.getHeaders(index));
+        }
+        output.writeString(Command.LEG_MEDIA_FIELD_NUMBER, command.getLegMedia());
         return output;
     }
 

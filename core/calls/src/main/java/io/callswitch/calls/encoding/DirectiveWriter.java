@@ -12,6 +12,7 @@ import io.callswitch.protocol.proto.Leg;
 import io.callswitch.protocol.proto.Playback;
 import io.callswitch.protocol.wire.WireWriter;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Encodes a {@link Directive} from an encoded call and leg. */
 public final class DirectiveWriter {
@@ -20,7 +21,12 @@ public final class DirectiveWriter {
     private DirectiveWriter() {}
 
     public static ByteString encodeDirective(
-            WireCall call, WireLeg leg, Directive.State state, boolean recording, List<WirePlayback> playbacks) {
+            WireCall call,
+            WireLeg leg,
+            Directive.State state,
+            boolean recording,
+            List<WirePlayback> playbacks,
+            @Nullable WireLeg peer) {
         var output = new WireWriter(USUAL_DIRECTIVE_BYTES);
         output.copyField(Directive.LEG_ID_FIELD_NUMBER, leg, Leg.LEG_ID_FIELD_NUMBER);
         writeCommonFields(output, call, leg, state);
@@ -38,6 +44,11 @@ public final class DirectiveWriter {
                 Directive.GATHER_ID_FIELD_NUMBER, leg.getCountingGather().getGatherId());
         if (leg.getLastSignalSequence() == 0) {
             output.copyField(Directive.CREATED_AT_MICROS_FIELD_NUMBER, leg, Leg.CREATED_AT_MICROS_FIELD_NUMBER);
+        }
+        output.copyField(Directive.HEADERS_FIELD_NUMBER, leg, Leg.HEADERS_FIELD_NUMBER);
+        output.copyField(Directive.MEDIA_FIELD_NUMBER, leg, Leg.MEDIA_FIELD_NUMBER);
+        if (peer != null) {
+            writePeer(output, peer);
         }
         return output.toByteString();
     }
@@ -62,6 +73,15 @@ public final class DirectiveWriter {
         output.copyField(Directive.FROM_FIELD_NUMBER, leg, Leg.FROM_FIELD_NUMBER);
         output.copyField(Directive.TO_FIELD_NUMBER, leg, Leg.TO_FIELD_NUMBER);
         output.copyField(Directive.AGENT_ID_FIELD_NUMBER, leg, Leg.AGENT_ID_FIELD_NUMBER);
+    }
+
+    private static void writePeer(WireWriter output, WireLeg peer) {
+        int start = output.beginMessage(Directive.PEER_FIELD_NUMBER);
+        output.copyField(Directive.Peer.LEG_ID_FIELD_NUMBER, peer, Leg.LEG_ID_FIELD_NUMBER);
+        output.copyField(Directive.Peer.HEADERS_FIELD_NUMBER, peer, Leg.HEADERS_FIELD_NUMBER);
+        output.copyField(Directive.Peer.MEDIA_FIELD_NUMBER, peer, Leg.MEDIA_FIELD_NUMBER);
+        output.writeBoolean(Directive.Peer.MUTED_FIELD_NUMBER, peer.isMuted());
+        output.endContent(start);
     }
 
     private static void writePlayback(WireWriter output, WirePlayback playback) {

@@ -113,6 +113,11 @@ public interface EventPayload {
         };
     }
 
+    /** Its field is the highest, so the event must have no field between the other payloads and it. */
+    static EventPayload ofMedia(String media) {
+        return output -> output.writeString(Event.MEDIA_FIELD_NUMBER, media);
+    }
+
     static EventPayload ofRole(ConferenceRole role) {
         return output -> output.writeExplicitVarint(Event.ROLE_FIELD_NUMBER, role.getNumber());
     }

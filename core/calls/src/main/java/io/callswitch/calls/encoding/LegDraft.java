@@ -35,5 +35,9 @@ public record LegDraft(
         output.writeFixed64(Leg.RING_DEADLINE_MICROS_FIELD_NUMBER, ringDeadlineMicros);
         output.writeBoolean(Leg.DIALED_FIELD_NUMBER, command.getType() == Command.Type.DIAL);
         output.writeBoolean(Leg.KEEP_ALONE_FIELD_NUMBER, command.getKeepAlone());
+        for (int index = 0; index < command.getHeadersCount(); index++) {
+            output.writeMessage(Leg.HEADERS_FIELD_NUMBER, command.getHeaders(index));
+        }
+        output.writeString(Leg.MEDIA_FIELD_NUMBER, command.getLegMedia());
     }
 }

@@ -115,6 +115,10 @@ public record LegPatch(WireLeg leg, WireEditor editor) {
         editor.setVarint(Leg.HOLD_COMMAND_VERSION_FIELD_NUMBER, version);
     }
 
+    public void setMedia(WireEvent event) {
+        editor.setString(Leg.MEDIA_FIELD_NUMBER, event.getString(Event.MEDIA_FIELD_NUMBER));
+    }
+
     public void finishLeg() {
         editor.finishElement();
     }

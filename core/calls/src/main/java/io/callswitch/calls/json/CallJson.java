@@ -6,6 +6,7 @@ import io.callswitch.calls.WireCall;
 import io.callswitch.protocol.proto.CallState;
 import io.callswitch.protocol.proto.ConferenceRole;
 import io.callswitch.protocol.proto.Gather;
+import io.callswitch.protocol.proto.Header;
 import io.callswitch.protocol.proto.Leg;
 import io.callswitch.protocol.proto.Playback;
 import io.callswitch.protocol.proto.QueueStay;
@@ -86,6 +87,9 @@ public final class CallJson {
         output.writeOptionalString("agent_id", leg, Leg.AGENT_ID_FIELD_NUMBER);
         if (leg.hasField(Leg.KEEP_ALONE_FIELD_NUMBER)) {
             output.writeBoolean("keep_alone", true);
+        }
+        if (leg.hasField(Leg.HEADERS_FIELD_NUMBER)) {
+            output.writeHeaders(leg.listMessages(Leg.HEADERS_FIELD_NUMBER, Header.VALUE_FIELD_NUMBER));
         }
         output.writeOptionalTime("created_at", leg.getLong(Leg.CREATED_AT_MICROS_FIELD_NUMBER));
         output.writeOptionalTime("ringing_at", leg.getLong(Leg.RINGING_AT_MICROS_FIELD_NUMBER));

@@ -152,6 +152,7 @@ public final class CommandJson {
                 .setTrunk(fields.readLabel("trunk"))
                 .setKeepAlone(fields.readBoolean("keep_alone"))
                 .setRingTimeoutMs(fields.readTimeoutMillis("ring_timeout_ms"));
+        LegDetailsJson.readDetails(fields, command);
     }
 
     private static void readPlayback(FieldReader fields, Command.Builder command) {

@@ -91,7 +91,7 @@ public final class EventJson {
             case ROLE ->
                 output.writeEnum("role", EnumNames.ROLES, ConferenceRole.forNumber((int)
                         event.getLong(Event.ROLE_FIELD_NUMBER)));
-            case PAYLOAD_NOT_SET -> {}
+            case MEDIA, PAYLOAD_NOT_SET -> {}
         }
         if (event.hasField(Event.CALL_CONTEXT_FIELD_NUMBER)) {
             output.writeObject(

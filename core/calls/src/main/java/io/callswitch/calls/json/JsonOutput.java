@@ -3,6 +3,7 @@ package io.callswitch.calls.json;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.callswitch.protocol.proto.Attribute;
+import io.callswitch.protocol.proto.Header;
 import io.callswitch.protocol.wire.Wire;
 import io.callswitch.protocol.wire.WireMessage;
 import java.util.ArrayList;
@@ -170,6 +171,18 @@ final class JsonOutput {
             } else {
                 buffer.appendAscii("null");
             }
+        }
+        buffer.appendByte('}');
+    }
+
+    void writeHeaders(List<WireMessage> headers) {
+        buffer.appendName("headers");
+        buffer.appendByte('{');
+        for (WireMessage header : headers) {
+            buffer.appendSeparator();
+            appendString(header, Header.NAME_FIELD_NUMBER);
+            buffer.appendByte(':');
+            appendString(header, Header.VALUE_FIELD_NUMBER);
         }
         buffer.appendByte('}');
     }

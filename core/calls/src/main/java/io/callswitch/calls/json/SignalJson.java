@@ -40,7 +40,15 @@ public final class SignalJson {
             case SPEECH -> signal.setText(fields.requireText("text"));
             case PLAYBACK_FINISHED -> signal.setPlaybackId(fields.requireName("playback_id"));
             case HANGUP -> signal.setCause(fields.readCause());
-            case RINGING, ANSWER, HOLD, UNHOLD, TYPE_UNSPECIFIED, UNRECOGNIZED -> {}
+            case RINGING,
+                    ANSWER,
+                    HOLD,
+                    UNHOLD,
+                    MEDIA_CHANGED,
+                    PLAYBACK_FAILED,
+                    RECORDING_FAILED,
+                    TYPE_UNSPECIFIED,
+                    UNRECOGNIZED -> {}
         }
         // A client may add a request id to every POST. It is unused here, since signal_sequence de-duplicates.
         fields.readText("request_id");

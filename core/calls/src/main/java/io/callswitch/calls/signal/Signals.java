@@ -16,10 +16,13 @@ import io.callswitch.calls.WirePlayback;
 import io.callswitch.calls.command.Digits;
 import io.callswitch.calls.command.LegCommands;
 import io.callswitch.calls.command.Playbacks;
+import io.callswitch.calls.command.Recordings;
 import io.callswitch.calls.encoding.EventDraft;
+import io.callswitch.calls.encoding.EventPayload;
 import io.callswitch.calls.hangup.EndTime;
 import io.callswitch.calls.hangup.Hangups;
 import io.callswitch.calls.legacy.TimedInput;
+import io.callswitch.protocol.Trunks;
 import io.callswitch.protocol.proto.Bill;
 import io.callswitch.protocol.proto.Event.Reason;
 import io.callswitch.protocol.proto.EventType;
@@ -186,7 +189,17 @@ public final class Signals {
             case UNHOLD -> leg.getState() == Leg.State.HELD ? createEvent(EventType.LEG_UNHELD) : null;
             case DTMF -> Digits.isReceivable(signal.getDigit()) ? input.createKeyEvent() : null;
             case SPEECH -> input.createSpeechEvent();
-            case PLAYBACK_FINISHED -> preparePlaybackEnd(editor.getCall(), signal);
+            case PLAYBACK_FINISHED -> preparePlaybackEnd(editor.getCall(), signal, Reason.COMPLETED);
+            case PLAYBACK_FAILED ->
+                editor.canWriteFormat4() ? preparePlaybackEnd(editor.getCall(), signal, Reason.FAILED) : null;
+            case RECORDING_FAILED ->
+                editor.canWriteFormat4() && editor.getCall().hasRecording()
+                        ? Recordings.createFailedEvent(editor, leg)
+                        : null;
+            case MEDIA_CHANGED ->
+                editor.canWriteFormat4() && signal.getTextBytes().size() <= Trunks.MAX_MEDIA_BYTES
+                        ? createEvent(EventType.LEG_MEDIA_CHANGED).setPayload(EventPayload.ofMedia(signal.getText()))
+                        : null;
             case HANGUP -> {
                 boolean hasCause = signal.getCause() > 0 && signal.getCause() <= HangupCause.MAX_CODE;
                 int cause = hasCause ? signal.getCause() : HangupCause.NORMAL_CLEARING.getCode();
@@ -199,11 +212,11 @@ public final class Signals {
         };
     }
 
-    private static @Nullable EventDraft preparePlaybackEnd(WireCall call, Signal signal) {
+    private static @Nullable EventDraft preparePlaybackEnd(WireCall call, Signal signal, Reason reason) {
         WirePlayback playback = call.findPlayback(signal.getPlaybackId());
         if (playback == null || !playback.isAudible(signal.getLegId())) {
             return null;
         }
-        return Playbacks.createFinishedEvent(playback, Reason.COMPLETED);
+        return Playbacks.createFinishedEvent(playback, reason);
     }
 }

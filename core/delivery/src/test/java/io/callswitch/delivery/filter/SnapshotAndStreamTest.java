@@ -34,7 +34,8 @@ class SnapshotAndStreamTest {
         for (int seed = 0; seed < SEED_COUNT; seed++) {
             runSeed(seed);
         }
-        assertThat(undeliveredTypes).containsExactlyInAnyOrder("call.resynchronized", "bill.corrected");
+        assertThat(undeliveredTypes)
+                .containsExactlyInAnyOrder("call.resynchronized", "bill.corrected", "leg.media_changed");
     }
 
     /** Compares the snapshots after every event, also between the events of one action. */

@@ -71,7 +71,10 @@ final class TrunkSignals {
                 Trunks.MAX_SIGNAL_CONTENT_BYTES);
         Signal.Builder reduced =
                 signal.toBuilder().clearText().clearUserData().clearDigit().clearPlaybackId();
-        return (signal.getType() == Signal.Type.SPEECH ? reduced.clearType() : reduced).build();
+        return (signal.getType() == Signal.Type.SPEECH || signal.getType() == Signal.Type.MEDIA_CHANGED
+                        ? reduced.clearType()
+                        : reduced)
+                .build();
     }
 
     private void sendAck(String peerId, SignalAck.Builder builder) {

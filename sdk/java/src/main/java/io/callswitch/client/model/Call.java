@@ -2,6 +2,7 @@ package io.callswitch.client.model;
 
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
@@ -24,7 +25,8 @@ public record Call(JsonNode json) {
             @Nullable Instant answeredAt,
             boolean muted,
             String role,
-            long lastSignalSequence) {}
+            long lastSignalSequence,
+            @Nullable Map<String, String> headers) {}
 
     public String getCallId() {
         return json.path("call_id").asString();

@@ -219,6 +219,16 @@ public final class Command {
         return with("keep_alone", true);
     }
 
+    /** Sets the new leg's signaling headers, such as those of a SIP INVITE. */
+    public Command withHeaders(Map<String, String> headers) {
+        return with("headers", Map.copyOf(headers));
+    }
+
+    /** Sets the new leg's media description, which only trunks receive. */
+    public Command withMedia(String media) {
+        return with("media", media);
+    }
+
     /** Sets a hangup's Q.850 cause. */
     public Command withCause(int cause) {
         return with("cause", cause);

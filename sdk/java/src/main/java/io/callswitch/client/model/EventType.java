@@ -22,6 +22,7 @@ public enum EventType {
     LEG_MUTED,
     LEG_UNMUTED,
     LEG_ROLE_CHANGED,
+    LEG_MEDIA_CHANGED,
     LEG_HANGUP,
     BILL_CORRECTED,
     PLAYBACK_STARTED,

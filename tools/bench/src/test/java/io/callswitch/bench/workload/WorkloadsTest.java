@@ -3,8 +3,8 @@ package io.callswitch.bench.workload;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.callswitch.calls.json.EnumNames;
 import io.callswitch.protocol.proto.Command;
-import io.callswitch.protocol.proto.Signal;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -47,7 +47,7 @@ class WorkloadsTest {
                 .toList();
 
         assertThat(steps).extracting(Step::command).containsAll(listApiNames(Command.Type.values()));
-        assertThat(steps).extracting(Step::signal).containsAll(listApiNames(Signal.Type.values()));
+        assertThat(steps).extracting(Step::signal).containsAll(EnumNames.SIGNAL_TYPES.getNames());
     }
 
     @ParameterizedTest
