@@ -9,4 +9,6 @@
 - **Sibling:** With no overdue timer, a `hangup` command overtook a posted hangup from the outage. That signal got 409, and the bill was too long with no mark.
   Making every command wait stalled each handoff (changes-3). Now only `hangup` waits, and only after an election that was no transfer, or an owner's stall of over 1 s (`savesPostedHangupFromOutageBeforeCommand`).
   It waits until 3 s after that outage, if the call has an older leg on the trunk `manual`. The legs stay live and billed meanwhile.
-- **Open:** A handoff within those 3 s ends the wait, because the next owner does not know of the outage (`savesPostedHangupFromOutageBeforeCommandDespiteHandoff`, an expected failure). A transfer that releases such a leg does not wait.
+- **Sibling:** A handoff within those 3 s ended the wait, and a transfer did not wait. An owner now logs the end of an outage, which the next owner inherits,
+  and every command that can release a leg waits. A periodic record was tried first, so that a handoff during a stall would count too. It woke every idle shard, and
+  gained nothing, because a request that waits at a stalled owner is redirected, not failed.

@@ -126,6 +126,11 @@ public final class WireLeg extends WireMessage {
                         : Leg.ANSWERED_AT_MICROS_FIELD_NUMBER);
     }
 
+    /** Returns the time of an answer signal that an {@code answer} command overtook, or 0. */
+    public long getSignaledAnswerMicros() {
+        return getLong(Leg.SIGNALED_ANSWER_MICROS_FIELD_NUMBER);
+    }
+
     public boolean hasIncompleteHolds() {
         return hasField(Leg.HOLDS_INCOMPLETE_FIELD_NUMBER);
     }

@@ -281,6 +281,17 @@ class LateSignalTest extends CallFixture {
     }
 
     @Test
+    void endsLegNoEarlierThanOvertakenAnswer() {
+        String limited = createLeg("'originate','to':'1','max_duration_ms':3000");
+        node.advanceClock(8_000);
+        sendLegCommand(limited, "'answer'");
+        sendSignalAt(limited, "'answer'", -3_000);
+        node.advanceTime(1);
+
+        assertThat(node.findValues("leg.hangup", "/data/duration_ms")).containsExactly("5000");
+    }
+
+    @Test
     void rejectsJoinOfCallPastItsMaxDuration() {
         String caller = createCaller();
         String limited = createLeg("'originate','to':'1','max_duration_ms':3000");

@@ -20,6 +20,8 @@ import io.callswitch.testing.ExpectedFailure;
 import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ShardKnownIssuesTest {
     private final TestCluster cluster = new TestCluster(1, TestCluster.SHORT_RETENTION);
@@ -186,33 +188,25 @@ class ShardKnownIssuesTest {
                 .isEqualTo(Reason.RING_TIMEOUT);
     }
 
-    @Test
-    void savesPostedHangupFromOutageBeforeCommand() {
+    @ParameterizedTest
+    @CsvSource({"HANGUP, false", "HANGUP, true", "BLIND_TRANSFER, false", "BLIND_TRANSFER, true"})
+    void savesPostedHangupFromOutageBeforeCommand(Command.Type type, boolean handsOff) {
         Signal hangup = TestCluster.createSignal(call, 1, Signal.Type.HANGUP).toBuilder()
                 .setOccurredAtMicros(cluster.getMachine(GATEWAY).getWallMicros() + SECOND)
                 .build();
+        runCommand(cluster.createCommand(Command.Type.DIAL).setTo("200"));
         pauseSwitchNodes();
-        cluster.sendCommand(call.getCallId(), cluster.createCommand(Command.Type.HANGUP));
+        if (handsOff) {
+            cluster.moveOwner(0);
+        }
+        Command.Builder command = cluster.createCommand(type).setLegId(call.getLegId());
+        cluster.sendCommand(call.getCallId(), type == Command.Type.HANGUP ? command : command.setTo("300"));
         cluster.runFor(SECOND / 2);
 
         assertThat(cluster.sendSignal(hangup).awaitError()).as("retried hangup").isNull();
         cluster.runFor(SECOND);
         var bill = cluster.feed.getEvents(EventType.LEG_HANGUP).getFirst().getBill();
         assertThat(bill.getEndedAtMicros()).isEqualTo(hangup.getOccurredAtMicros());
-    }
-
-    @Test
-    @ExpectedFailure(bug = "records-1", message = "retried hangup")
-    void savesPostedHangupFromOutageBeforeCommandDespiteHandoff() {
-        Signal hangup = TestCluster.createSignal(call, 1, Signal.Type.HANGUP).toBuilder()
-                .setOccurredAtMicros(cluster.getMachine(GATEWAY).getWallMicros() + SECOND)
-                .build();
-        pauseSwitchNodes();
-        cluster.moveOwner(0);
-        cluster.sendCommand(call.getCallId(), cluster.createCommand(Command.Type.HANGUP));
-        cluster.runFor(SECOND / 2);
-
-        assertThat(cluster.sendSignal(hangup).awaitError()).as("retried hangup").isNull();
     }
 
     @Test

@@ -271,8 +271,9 @@ final class BillRules {
     /** A released leg ends at its cause, but not before its phone rang or answered. An estimate may go back to its last signal. */
     private void checkRelease(String legId, ReleaseCauses.Cause cause) {
         long activityMicros = clock.getLastActivityMicros();
+        long signaledMicros = Math.max(activityMicros, answeredAtMicros < answerCommandMicros ? answeredAtMicros : 0);
         long setUpMicros =
-                Math.max(createdAtMicros, Math.min(activityMicros, Math.max(ringingAtMicros, answeredAtMicros)));
+                Math.max(createdAtMicros, Math.min(signaledMicros, Math.max(ringingAtMicros, answeredAtMicros)));
         long earliestMicros = estimated ? Math.min(activityMicros, cause.earliestMicros()) : cause.earliestMicros();
         checkRange(
                 legId,

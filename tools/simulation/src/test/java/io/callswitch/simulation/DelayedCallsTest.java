@@ -28,7 +28,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  * from the times at which the phones act, which are multiples of {@link #STEP_SECONDS}.
  */
 @ParameterizedClass
-@ValueSource(longs = {1, 2, 3})
+@ValueSource(longs = {1, 2, 3, 6, 9})
 class DelayedCallsTest {
     private static final int STEP_SECONDS = 2;
     private static final int STEP_COUNT = 12;

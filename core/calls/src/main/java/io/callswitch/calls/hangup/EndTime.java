@@ -76,7 +76,7 @@ public record EndTime(long micros, boolean estimated) {
 
     /** A delayed cause can precede the creation of {@code leg}, or the time at which its phone rang or answered. */
     public EndTime clampToSetUp(WireLeg leg) {
-        return new EndTime(
-                Math.max(micros, Math.min(leg.getLastSetUpMicros(), leg.getLastActivityMicros())), estimated);
+        long signaledMicros = Math.max(leg.getLastActivityMicros(), leg.getSignaledAnswerMicros());
+        return new EndTime(Math.max(micros, Math.min(leg.getLastSetUpMicros(), signaledMicros)), estimated);
     }
 }

@@ -132,7 +132,7 @@ final class CallTimers {
         Transition transition =
                 endUnconfirmed ? Transition.EMPTY : CallEngine.expireTimers(call, proposer, watermarks::hasAllDigits);
         boolean waitsForPeer =
-                EndTime.listUnconfirmedPeers(call, proposer).stream().anyMatch(proposer::isReachable);
+                EndTime.listUnconfirmedPeers(call, proposer).stream().anyMatch(peer -> mayReport(call, peer));
         boolean releaseUnconfirmed = endUnconfirmed || waitsForPeer || isUnconfirmed(transition);
         if (polling
                 && (releaseUnconfirmed
@@ -158,6 +158,15 @@ final class CallTimers {
             node.incrementCounter(Name.TIMER_EXPIRIES);
         }
         return fired;
+    }
+
+    /** A returning trunk's signal can confirm a ring deadline through another node, before this node has a message from that trunk. */
+    private boolean mayReport(WireCall call, WireLeg peer) {
+        return proposer.isReachable(peer)
+                || call.getLegs().stream()
+                        .anyMatch(leg -> leg.hasTrunk(peer.getTrunk())
+                                && CallEngine.isDue(leg.getRingDeadlineMicros(), proposer.getNowMicros())
+                                && EndTime.isRingDeadlineConfirmed(leg, proposer));
     }
 
     /**

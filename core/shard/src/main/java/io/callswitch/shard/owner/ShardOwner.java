@@ -214,7 +214,8 @@ public final class ShardOwner {
             legProbeAtMicros = nowMicros + getLegProbeIntervalMicros();
             legProbes.sendProbes();
         }
-        if ((nowMicros >= maintenanceAtMicros || proposer.hasUnloggedClockStep()) && tasks.prepareProposal()) {
+        if ((nowMicros >= maintenanceAtMicros || proposer.hasUnloggedClockStep() || proposer.hasUnloggedOutage())
+                && tasks.prepareProposal()) {
             maintenanceAtMicros = nowMicros + node.settings().maintenanceMicros();
             if (proposer.needsMaintenance()) {
                 proposer.proposeTransition(Transition.EMPTY);

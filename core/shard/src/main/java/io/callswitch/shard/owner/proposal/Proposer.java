@@ -71,7 +71,7 @@ public final class Proposer implements CallContext {
         this.state = state;
         this.epoch = epoch;
         this.proposals = new ProposalQueue(state.getCalls());
-        this.manualRetries = new ManualRetries(node, log.wasElectedByTransfer());
+        this.manualRetries = new ManualRetries(node, state, log.wasElectedByTransfer());
         this.watermarks = new Watermarks(node, state, Generation.ofTerm(epoch).number(), manualRetries);
         this.lastCallNumber = state.getCalls().getLastCallNumber();
         this.recovering = state.getGenerations().isRecovering(epoch);
@@ -270,9 +270,15 @@ public final class Proposer implements CallContext {
         return clock.hasUnloggedStep();
     }
 
+    public boolean hasUnloggedOutage() {
+        return manualRetries.hasUnsavedOutage()
+                && !state.getCalls().getActiveCalls().isEmpty();
+    }
+
     /** Returns whether an entry with no action would let the replicas free memory or disk. */
     public boolean needsMaintenance() {
         return cleanup != null
+                || hasUnloggedOutage()
                 || (watermarks.needsSave() && !state.getCalls().getActiveCalls().isEmpty())
                 || !releasedLegKeys.isEmpty()
                 || !finishedTransactions.isEmpty()
@@ -344,6 +350,9 @@ public final class Proposer implements CallContext {
     private Bookkeeping takeBookkeeping() {
         if (watermarks.needsSave()) {
             getCleanup().addAllTrunkProgress(watermarks.takeUnsavedRecords());
+        }
+        if (manualRetries.hasUnsavedOutage()) {
+            getCleanup().addTrunkProgress(manualRetries.takeRecord());
         }
         long publishedIndex = state.getBacklog().getPublishedIndex();
         var bookkeeping = new Bookkeeping(

@@ -3,8 +3,14 @@ package io.callswitch.shard.owner.signal;
 import io.callswitch.calls.WireLeg;
 import io.callswitch.protocol.Trunks;
 import io.callswitch.shard.owner.SwitchContext;
+import io.callswitch.shard.proto.TrunkProgress;
+import io.callswitch.shard.state.ShardState;
 
-/** The trunk {@code manual} reports no watermark. Instead its senders get a fixed period to retry after an outage of the owner. */
+/**
+ * The trunk {@code manual} reports no watermark. Instead its senders get a fixed period to retry after an outage of the owner.
+ *
+ * <p>A handoff is no outage, but can follow one. So an owner logs the end of an outage at once, as the start of that trunk.
+ */
 public final class ManualRetries {
     private static final long RETRY_PERIOD_MICROS = 3_000_000;
 
@@ -15,6 +21,7 @@ public final class ManualRetries {
     private static final long MAX_STALL_MICROS = 1_000_000;
 
     private final SwitchContext node;
+    private boolean outageUnsaved;
     private long lastTickMicros;
     private long lastServingTickMicros;
 
@@ -27,12 +34,36 @@ public final class ManualRetries {
     /** The monotonic time at which the last failover, or stall of over {@link #MAX_STALL_MICROS}, ended. */
     private long outageEndMicros;
 
-    public ManualRetries(SwitchContext node, boolean followsHandoff) {
+    public ManualRetries(SwitchContext node, ShardState state, boolean followsHandoff) {
         this.node = node;
         lastTickMicros = node.getMonotonicMicros();
         servingSinceMicros = lastTickMicros;
         lastServingTickMicros = lastTickMicros;
-        outageEndMicros = lastTickMicros - (followsHandoff ? 2 * RETRY_PERIOD_MICROS : 0);
+        outageEndMicros = lastTickMicros;
+        outageUnsaved = !followsHandoff;
+        if (followsHandoff) {
+            TrunkProgress saved =
+                    state.getTrunkProgress().findPrevious(createRecord().build());
+            outageEndMicros -= saved == null
+                    ? RETRY_PERIOD_MICROS
+                    : Math.max(0, node.getWallMicros() - saved.getStartedAtMicros());
+        }
+    }
+
+    public boolean hasUnsavedOutage() {
+        return outageUnsaved;
+    }
+
+    /** Returns the record of the last outage, for the next entry. */
+    public TrunkProgress takeRecord() {
+        outageUnsaved = false;
+        return createRecord()
+                .setStartedAtMicros(node.actionClock().getWallMicros() - getMicrosSinceOutage())
+                .build();
+    }
+
+    private static TrunkProgress.Builder createRecord() {
+        return TrunkProgress.newBuilder().setTrunk(Trunks.MANUAL);
     }
 
     /** Runs once a tick. */
@@ -42,6 +73,7 @@ public final class ManualRetries {
         }
         if (isStalled(nowMicros)) {
             outageEndMicros = nowMicros;
+            outageUnsaved = true;
         }
         if (serving) {
             lastServingTickMicros = nowMicros;
@@ -71,11 +103,15 @@ public final class ManualRetries {
 
     /** Returns whether {@code leg} is on the manual trunk, and existed in an outage whose retry period still runs. */
     boolean isInRetryPeriod(WireLeg leg) {
-        long nowMicros = node.actionClock().getMonotonicMicros();
-        long elapsedMicros = isStalled(nowMicros) ? 0 : nowMicros - outageEndMicros;
+        long elapsedMicros = getMicrosSinceOutage();
         return elapsedMicros < RETRY_PERIOD_MICROS
                 && leg.hasTrunk(Trunks.MANUAL)
                 && node.actionClock().getWallMicros() - leg.getCreatedAtMicros() > elapsedMicros + MIN_OUTAGE_MICROS;
+    }
+
+    private long getMicrosSinceOutage() {
+        long nowMicros = node.actionClock().getMonotonicMicros();
+        return isStalled(nowMicros) ? 0 : nowMicros - outageEndMicros;
     }
 
     private boolean isStalled(long nowMicros) {

@@ -104,13 +104,19 @@ public final class ReleaseWaits {
             // too long.
             return proposer.mayLackSignals(leg, Math.min(firstRunMicros, call.getNextDeadlineMicros()))
                     || proposer.mayLackSignals(leg, firstRunMicros)
-                    || (type == Command.Type.HANGUP
-                            && proposer.getManualRetries().isInRetryPeriod(leg));
+                    || (mayReleaseLegs(type) && proposer.getManualRetries().isInRetryPeriod(leg));
         }
         // The other commands discard no answer and no digit of a gather, so they need no round trip to a healthy trunk.
         boolean exact = type == Command.Type.HANGUP || type == Command.Type.STOP_GATHER;
         return !new EndTime(proposer.getNowMicros(), /* estimated= */ false).isConfirmed(leg, proposer)
                 || proposer.mayLackSignals(leg, firstRunMicros - (exact ? 0 : EndTime.MAX_UNCONFIRMED_MICROS));
+    }
+
+    private static boolean mayReleaseLegs(Command.Type type) {
+        return switch (type) {
+            case HANGUP, BLIND_TRANSFER, ATTENDED_TRANSFER, LEAVE_CONFERENCE -> true;
+            default -> false;
+        };
     }
 
     /** Returns false if no signal of {@code unconfirmedLegs} can be expected. Otherwise {@code task} is queued or refused. */
