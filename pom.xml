@@ -23,11 +23,13 @@
     <module>core/trunk-client</module>
     <module>core/assembly</module>
     <module>server/transport</module>
+    <module>server/config</module>
     <module>server/console</module>
     <module>server/conversion</module>
     <module>server/daemon</module>
     <module>sdk/java</module>
     <module>sdk/java-shaded</module>
+    <module>sdk/trunk</module>
     <module>tools/expected-failure</module>
     <module>tools/testkit</module>
     <module>tools/phones</module>

@@ -16,6 +16,11 @@
   <dependencies>
     <dependency>
       <groupId>io.callswitch</groupId>
+      <artifactId>callswitch-config</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.callswitch</groupId>
       <artifactId>callswitch-conversion</artifactId>
       <version>${project.version}</version>
     </dependency>

@@ -16,6 +16,11 @@
   <dependencies>
     <dependency>
       <groupId>io.callswitch</groupId>
+      <artifactId>callswitch-trunk</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.callswitch</groupId>
       <artifactId>callswitch-server</artifactId>
       <version>${project.version}</version>
     </dependency>
@@ -28,12 +33,6 @@
       <groupId>org.bouncycastle</groupId>
       <artifactId>bcpkix-jdk18on</artifactId>
       <version>1.87</version>
-    </dependency>
-    <dependency>
-      <groupId>io.callswitch</groupId>
-      <artifactId>callswitch-client</artifactId>
-      <version>${project.version}</version>
-      <scope>test</scope>
     </dependency>
     <dependency>
       <groupId>io.callswitch</groupId>

@@ -1,8 +1,8 @@
 package io.callswitch.server;
 
+import io.callswitch.config.SecretFiles;
 import io.callswitch.runtime.Metrics;
 import io.callswitch.server.config.NodeConfig;
-import io.callswitch.server.config.SecretFiles;
 import io.callswitch.transport.FileReloader;
 import io.callswitch.transport.TlsFiles;
 import io.callswitch.transport.TlsIdentity;

@@ -39,7 +39,7 @@ public final class NodeMain {
     /**
      * Runs a node until the process ends.
      *
-     * @throws io.callswitch.server.config.ConfigException if the configuration is invalid
+     * @throws io.callswitch.config.ConfigException if the configuration is invalid
      * @throws UncheckedIOException if a port, a TLS file or a directory is unusable
      */
     public static void runNode(List<Path> configFiles) {

@@ -1,6 +1,6 @@
 package io.callswitch.server;
 
-import io.callswitch.server.config.ConfigException;
+import io.callswitch.config.ConfigException;
 import io.callswitch.server.monitoring.Logging;
 import io.callswitch.transport.HostPort;
 import java.io.IOException;

@@ -20,7 +20,12 @@ class ModuleLayersTest {
             "/project/dependencies/dependency[groupId='io.callswitch' and not(scope='test')]/artifactId";
 
     @ParameterizedTest
-    @CsvSource({"core/, core/.*", "server/, (core|server)/.*", "sdk/, sdk/.*"})
+    @CsvSource({
+        "core/, core/.*",
+        "server/, (core|server)/.*",
+        "sdk/java, sdk/java",
+        "sdk/trunk, sdk/.*|core/trunk-client|server/config"
+    })
     void dependsOnlyOnAllowedModulesOutsideTests(String layerPrefix, String allowedModulePattern) throws Exception {
         Map<String, String> modulesByArtifactId = new HashMap<>();
         List<String> dependencyIds = new ArrayList<>();

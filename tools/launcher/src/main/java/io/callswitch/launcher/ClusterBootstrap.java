@@ -1,8 +1,8 @@
 package io.callswitch.launcher;
 
+import io.callswitch.config.ConfigFiles;
 import io.callswitch.controller.proto.GenesisPlan;
 import io.callswitch.server.admin.BootstrapRoutes;
-import io.callswitch.server.config.ConfigFiles;
 import io.callswitch.server.config.NodeConfig;
 import io.callswitch.transport.RootCauses;
 import io.callswitch.transport.disk.FileOperations;

@@ -1,8 +1,8 @@
 package io.callswitch.launcher;
 
-import static io.callswitch.server.config.InvalidKeyException.checkPresent;
+import static io.callswitch.config.InvalidKeyException.checkPresent;
 
-import io.callswitch.server.config.ConfigFiles;
+import io.callswitch.config.ConfigFiles;
 import io.callswitch.server.config.NodeRole;
 import io.callswitch.transport.TlsFiles;
 import io.netty.handler.ssl.JdkSslContext;
@@ -77,7 +77,7 @@ public record ClusterFile(
         }
     }
 
-    /** Reads {@code file}, or throws a {@link io.callswitch.server.config.ConfigException}. */
+    /** Reads {@code file}, or throws a {@link io.callswitch.config.ConfigException}. */
     public static ClusterFile read(Path file) {
         return ConfigFiles.readFiles(List.of(file), Map.of(), ClusterFile.class);
     }

@@ -2,6 +2,7 @@ package io.callswitch.launcher;
 
 import io.callswitch.assembly.Genesis;
 import io.callswitch.backup.RestoredCluster;
+import io.callswitch.config.ConfigFiles;
 import io.callswitch.controller.TokenRegistry;
 import io.callswitch.controller.proto.GenesisPlan;
 import io.callswitch.protocol.Trunks;
@@ -9,7 +10,6 @@ import io.callswitch.protocol.proto.ClusterNode;
 import io.callswitch.protocol.proto.TokenRecord;
 import io.callswitch.server.auth.Principal;
 import io.callswitch.server.auth.Secrets;
-import io.callswitch.server.config.ConfigFiles;
 import io.callswitch.server.config.NodeConfig;
 import io.callswitch.server.config.NodeRole;
 import io.callswitch.storage.StorageSettings;
@@ -18,6 +18,7 @@ import io.callswitch.transport.TlsFiles;
 import io.callswitch.transport.disk.FileDisk;
 import io.callswitch.transport.disk.FileOperations;
 import io.callswitch.transport.peer.TrunkKey;
+import io.callswitch.trunk.internal.TrunkConfig;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
@@ -206,7 +207,7 @@ public final class ClusterInitializer {
             return false;
         }
         ObjectNode config = ConfigFiles.readTree(file);
-        ObjectNode switchNodes = ConfigFiles.toTree(TrunkConfig.listSwitchNodes(cluster));
+        ObjectNode switchNodes = ConfigFiles.toTree(TrunkConfigs.listSwitchNodes(cluster));
         if (switchNodes.equals(config.replace("switch_nodes", switchNodes))) {
             return false;
         }
@@ -240,7 +241,8 @@ public final class ClusterInitializer {
             installTlsFiles(tlsPlan, directory, trunkDirectory, trunkName, "localhost");
         }
         Path configFile = directory.getTrunkConfigFile(trunkName);
-        writeTrunkConfig(TrunkConfig.createForCluster(cluster, trunkName, keyVersion), configFile);
+        writeTrunkConfig(
+                TrunkConfigs.createForCluster(cluster, trunkName, keyVersion, /* dialAddresses= */ null), configFile);
         return configFile;
     }
 
@@ -314,7 +316,8 @@ public final class ClusterInitializer {
 
     private static void writePhonesConfig(ClusterFile cluster, ClusterDirectory directory) {
         writeTrunkConfig(
-                TrunkConfig.createForCluster(cluster, Trunks.SIMULATOR, TrunkKey.FIRST_VERSION),
+                TrunkConfigs.createForCluster(
+                        cluster, Trunks.SIMULATOR, TrunkKey.FIRST_VERSION, /* dialAddresses= */ null),
                 directory.getPhonesConfigFile());
     }
 

@@ -1,6 +1,6 @@
 package io.callswitch.launcher;
 
-import io.callswitch.server.config.ConfigFiles;
+import io.callswitch.config.ConfigFiles;
 import io.callswitch.server.config.NodeConfig;
 import io.callswitch.storage.FileBinding;
 import io.callswitch.transport.HostPort;
@@ -284,10 +284,10 @@ public final class LocalCluster implements AutoCloseable {
         cluster.nodes().forEach(node -> startProcess(node.id(), createNodeCommand(node)));
         if (options.runPhones()) {
             String site = options.sites().names().stream().findFirst().orElse(DialAddresses.NO_SITE);
-            Map<String, HostPort> relayedNodes = TrunkConfig.listSwitchNodes(getClientView(site));
+            Map<String, HostPort> relayedNodes = TrunkConfigs.listSwitchNodes(getClientView(site));
             relayedNodes
                     .entrySet()
-                    .removeAll(TrunkConfig.listSwitchNodes(cluster).entrySet());
+                    .removeAll(TrunkConfigs.listSwitchNodes(cluster).entrySet());
             writeOverrides(ClusterDirectory.PHONES, Map.of("dial_addresses", relayedNodes), Map.of());
             List<Path> configFiles =
                     List.of(directory.getPhonesConfigFile(), directory.getOverridesFile(ClusterDirectory.PHONES));

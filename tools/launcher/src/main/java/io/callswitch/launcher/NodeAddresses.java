@@ -1,6 +1,6 @@
 package io.callswitch.launcher;
 
-import io.callswitch.server.config.ConfigFiles;
+import io.callswitch.config.ConfigFiles;
 import io.callswitch.transport.HostPort;
 import java.nio.file.Files;
 import java.nio.file.Path;

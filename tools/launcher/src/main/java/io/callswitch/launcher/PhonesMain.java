@@ -3,14 +3,11 @@ package io.callswitch.launcher;
 import io.callswitch.phones.PhoneSimulator;
 import io.callswitch.protocol.Trunks;
 import io.callswitch.server.ProcessLifecycle;
-import io.callswitch.server.config.ConfigFiles;
 import io.callswitch.server.monitoring.Logging;
+import io.callswitch.trunk.internal.TrunkConfig;
 import io.callswitch.trunkclient.TrunkClient;
-import io.callswitch.trunkclient.TrunkSettings;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import org.slf4j.event.Level;
 
 /** The process of the phone simulator. */
@@ -24,7 +21,7 @@ public final class PhonesMain {
 
     /** Runs the simulator until the process ends. */
     public static void runPhones(List<Path> configFiles) {
-        TrunkConfig config = ConfigFiles.readFiles(configFiles, Map.of(), TrunkConfig.class);
+        TrunkConfig config = TrunkConfig.read(configFiles);
         Path recordFile = config.recordFile();
         TrunkClient.Listener observer =
                 recordFile == null ? new TrunkClient.Listener() {} : new PhoneRecordWriter(recordFile);
@@ -35,9 +32,7 @@ public final class PhonesMain {
                         trunk.getScheduler(),
                         trunk.getNetwork(),
                         trunk.getSwitchNodeIds(),
-                        TrunkSettings.createDefault()
-                                .withSite(Objects.requireNonNullElse(config.site(), "")
-                                        .strip()),
+                        config.createSettings(),
                         observer));
         ProcessLifecycle.runUntilTerminated(trunk::close);
     }

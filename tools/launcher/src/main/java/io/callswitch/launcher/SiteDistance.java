@@ -1,7 +1,7 @@
 package io.callswitch.launcher;
 
-import static io.callswitch.server.config.InvalidKeyException.checkKey;
-import static io.callswitch.server.config.InvalidKeyException.checkPresent;
+import static io.callswitch.config.InvalidKeyException.checkKey;
+import static io.callswitch.config.InvalidKeyException.checkPresent;
 
 import java.time.Duration;
 import java.util.List;

@@ -3,7 +3,7 @@ package io.callswitch.launcher;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import io.callswitch.server.config.ConfigFiles;
+import io.callswitch.config.ConfigFiles;
 import io.callswitch.server.config.NodeConfig;
 import io.callswitch.testkit.PortRange;
 import io.callswitch.transport.TlsFiles;

@@ -1,6 +1,6 @@
 package io.callswitch.webhooks;
 
-import io.callswitch.server.config.ConfigException;
+import io.callswitch.config.ConfigException;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.PreparedStatement;

@@ -6,7 +6,7 @@ import io.callswitch.client.consumer.EventConsumer;
 import io.callswitch.client.model.Event;
 import io.callswitch.client.model.Filter;
 import io.callswitch.client.model.Subscription;
-import io.callswitch.server.config.ConfigException;
+import io.callswitch.config.ConfigException;
 import io.callswitch.webhooks.SetAsideEvents.Entry;
 import java.sql.SQLException;
 import java.util.List;

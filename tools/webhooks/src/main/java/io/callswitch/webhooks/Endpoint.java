@@ -1,8 +1,8 @@
 package io.callswitch.webhooks;
 
 import io.callswitch.client.model.Event;
+import io.callswitch.config.ConfigException;
 import io.callswitch.runtime.Release;
-import io.callswitch.server.config.ConfigException;
 import io.callswitch.transport.RootCauses;
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContextBuilder;

@@ -1,12 +1,12 @@
 package io.callswitch.webhooks;
 
-import static io.callswitch.server.config.InvalidKeyException.checkKey;
-import static io.callswitch.server.config.InvalidKeyException.checkPresent;
-import static io.callswitch.server.config.InvalidKeyException.checkRange;
+import static io.callswitch.config.InvalidKeyException.checkKey;
+import static io.callswitch.config.InvalidKeyException.checkPresent;
+import static io.callswitch.config.InvalidKeyException.checkRange;
 import static java.util.Objects.requireNonNullElse;
 
 import io.callswitch.client.model.Subscription;
-import io.callswitch.server.config.ConfigFiles;
+import io.callswitch.config.ConfigFiles;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -27,7 +27,7 @@ public record WebhooksConfig(Storage database, Map<String, Destination> destinat
         }
     }
 
-    /** Reads {@code files}, or throws a {@link io.callswitch.server.config.ConfigException}. */
+    /** Reads {@code files}, or throws a {@link io.callswitch.config.ConfigException}. */
     public static WebhooksConfig read(List<Path> files) {
         return ConfigFiles.readFiles(
                 files,

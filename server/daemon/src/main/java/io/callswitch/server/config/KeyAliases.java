@@ -1,5 +1,7 @@
 package io.callswitch.server.config;
 
+import io.callswitch.config.ConfigException;
+import io.callswitch.config.ConfigFiles;
 import io.callswitch.protocol.Quantity;
 import java.nio.file.Path;
 import java.util.List;

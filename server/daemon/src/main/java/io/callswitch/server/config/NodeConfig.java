@@ -1,10 +1,13 @@
 package io.callswitch.server.config;
 
-import static io.callswitch.server.config.InvalidKeyException.checkKey;
-import static io.callswitch.server.config.InvalidKeyException.checkPresent;
-import static io.callswitch.server.config.InvalidKeyException.checkRange;
+import static io.callswitch.config.InvalidKeyException.checkKey;
+import static io.callswitch.config.InvalidKeyException.checkPresent;
+import static io.callswitch.config.InvalidKeyException.checkRange;
 
 import io.callswitch.assembly.NodeSettings;
+import io.callswitch.config.ConfigException;
+import io.callswitch.config.ConfigFiles;
+import io.callswitch.config.InvalidKeyException;
 import io.callswitch.protocol.ClusterSetting;
 import io.callswitch.protocol.ClusterSettings;
 import io.callswitch.transport.HostPort;

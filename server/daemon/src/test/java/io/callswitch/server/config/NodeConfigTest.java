@@ -4,6 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.callswitch.assembly.NodeSettings;
+import io.callswitch.config.ConfigException;
+import io.callswitch.config.ConfigFiles;
+import io.callswitch.config.SecretFiles;
 import io.callswitch.protocol.ClusterSetting;
 import java.io.IOException;
 import java.nio.file.Files;

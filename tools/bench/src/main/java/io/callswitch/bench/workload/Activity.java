@@ -1,7 +1,7 @@
 package io.callswitch.bench.workload;
 
-import static io.callswitch.server.config.InvalidKeyException.checkKey;
-import static io.callswitch.server.config.InvalidKeyException.checkPresent;
+import static io.callswitch.config.InvalidKeyException.checkKey;
+import static io.callswitch.config.InvalidKeyException.checkPresent;
 
 import java.util.List;
 

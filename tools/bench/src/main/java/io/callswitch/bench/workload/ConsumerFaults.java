@@ -1,6 +1,6 @@
 package io.callswitch.bench.workload;
 
-import static io.callswitch.server.config.InvalidKeyException.checkKey;
+import static io.callswitch.config.InvalidKeyException.checkKey;
 
 import java.util.HashSet;
 import java.util.List;

@@ -1,7 +1,7 @@
 package io.callswitch.bench.workload;
 
-import static io.callswitch.server.config.InvalidKeyException.checkKey;
-import static io.callswitch.server.config.InvalidKeyException.checkRange;
+import static io.callswitch.config.InvalidKeyException.checkKey;
+import static io.callswitch.config.InvalidKeyException.checkRange;
 
 import io.callswitch.client.consumer.StreamTransport;
 import io.callswitch.client.model.Subscription;

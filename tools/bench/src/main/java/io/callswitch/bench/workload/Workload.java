@@ -1,8 +1,8 @@
 package io.callswitch.bench.workload;
 
-import static io.callswitch.server.config.InvalidKeyException.checkKey;
-import static io.callswitch.server.config.InvalidKeyException.checkPresent;
-import static io.callswitch.server.config.InvalidKeyException.checkRange;
+import static io.callswitch.config.InvalidKeyException.checkKey;
+import static io.callswitch.config.InvalidKeyException.checkPresent;
+import static io.callswitch.config.InvalidKeyException.checkRange;
 
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import io.callswitch.client.CommandTransport;

@@ -1,7 +1,7 @@
 package io.callswitch.bench.workload;
 
+import io.callswitch.config.ConfigFiles;
 import io.callswitch.launcher.LaunchException;
-import io.callswitch.server.config.ConfigFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URI;

@@ -5,7 +5,7 @@ import io.callswitch.cli.support.ConnectionOptions;
 import io.callswitch.cli.support.Output;
 import io.callswitch.client.Administration;
 import io.callswitch.client.CallswitchClient;
-import io.callswitch.server.config.ConfigFiles;
+import io.callswitch.config.ConfigFiles;
 import io.callswitch.transport.disk.FileDisk;
 import io.callswitch.transport.disk.FileOperations;
 import java.nio.file.Files;

@@ -1,5 +1,6 @@
 package io.callswitch.cli.cluster;
 
+import io.callswitch.config.InvalidKeyException;
 import io.callswitch.launcher.ClusterDirectory;
 import io.callswitch.launcher.ClusterFile;
 import io.callswitch.launcher.ClusterPlan;
@@ -8,7 +9,6 @@ import io.callswitch.launcher.LocalCluster;
 import io.callswitch.launcher.SiteDistance;
 import io.callswitch.launcher.SiteNetwork;
 import io.callswitch.server.ProcessLifecycle;
-import io.callswitch.server.config.InvalidKeyException;
 import java.io.PrintWriter;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;

@@ -2,8 +2,8 @@ package io.callswitch.cli.support;
 
 import io.callswitch.backup.BackupException;
 import io.callswitch.client.model.CallswitchException;
+import io.callswitch.config.ConfigException;
 import io.callswitch.launcher.LaunchException;
-import io.callswitch.server.config.ConfigException;
 import java.io.UncheckedIOException;
 import java.util.concurrent.CompletionException;
 import picocli.CommandLine;

@@ -1,7 +1,7 @@
 package io.callswitch.comparison.broker;
 
+import io.callswitch.config.ConfigFiles;
 import io.callswitch.launcher.LaunchException;
-import io.callswitch.server.config.ConfigFiles;
 import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.List;

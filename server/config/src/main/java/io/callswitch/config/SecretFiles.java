@@ -1,4 +1,4 @@
-package io.callswitch.server.config;
+package io.callswitch.config;
 
 import io.callswitch.transport.disk.FileOperations;
 import java.io.UncheckedIOException;

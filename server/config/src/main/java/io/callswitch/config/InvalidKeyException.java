@@ -1,6 +1,6 @@
-package io.callswitch.server.config;
+package io.callswitch.config;
 
-import static io.callswitch.server.config.DurationModule.formatDuration;
+import static io.callswitch.config.DurationModule.formatDuration;
 
 import java.time.Duration;
 import java.util.function.Supplier;
@@ -24,7 +24,7 @@ public final class InvalidKeyException extends IllegalArgumentException {
     }
 
     /** Returns the result of {@code parser}, and reports its {@link IllegalArgumentException} as an error of {@code key}. */
-    static <T> T parseKey(String key, Supplier<T> parser) {
+    public static <T> T parseKey(String key, Supplier<T> parser) {
         try {
             return parser.get();
         } catch (IllegalArgumentException exception) {

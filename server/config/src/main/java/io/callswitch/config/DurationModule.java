@@ -1,4 +1,4 @@
-package io.callswitch.server.config;
+package io.callswitch.config;
 
 import io.callswitch.protocol.Quantity;
 import java.time.Duration;

@@ -1,4 +1,4 @@
-package io.callswitch.server.config;
+package io.callswitch.config;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
@@ -70,7 +70,9 @@ public final class ConfigFiles {
         return readFiles(files, ConfigFiles::readTree, defaults, type);
     }
 
-    static <T> T readFiles(List<Path> files, Function<Path, ObjectNode> treeReader, Object defaults, Class<T> type) {
+    /** The same, with {@code treeReader} in place of {@link #readTree}. */
+    public static <T> T readFiles(
+            List<Path> files, Function<Path, ObjectNode> treeReader, Object defaults, Class<T> type) {
         ObjectNode merged = toTree(defaults);
         SequencedMap<Path, ObjectNode> treesByFile = new LinkedHashMap<>();
         for (Path file : files) {

@@ -1,4 +1,4 @@
-package io.callswitch.server.config;
+package io.callswitch.config;
 
 import java.nio.file.Path;
 import tools.jackson.core.JsonParser;

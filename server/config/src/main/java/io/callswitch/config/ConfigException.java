@@ -1,4 +1,4 @@
-package io.callswitch.server.config;
+package io.callswitch.config;
 
 /** An invalid configuration. The message names the file and the key, and is ready to show to the user. */
 public final class ConfigException extends RuntimeException {

@@ -1,0 +1,29 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>io.callswitch</groupId>
+    <artifactId>callswitch-parent</artifactId>
+    <version>0.4.0</version>
+    <relativePath>../../pom.xml</relativePath>
+  </parent>
+  <artifactId>callswitch-trunk</artifactId>
+  <description>The trunk SDK.</description>
+  <dependencies>
+    <dependency>
+      <groupId>io.callswitch</groupId>
+      <artifactId>callswitch-client</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.callswitch</groupId>
+      <artifactId>callswitch-config</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.callswitch</groupId>
+      <artifactId>callswitch-trunk-client</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+  </dependencies>
+</project>

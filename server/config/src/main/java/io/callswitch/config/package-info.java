@@ -1,0 +1,5 @@
+/** Reads configuration files, for nodes, trunks and tools. */
+@NullMarked
+package io.callswitch.config;
+
+import org.jspecify.annotations.NullMarked;
