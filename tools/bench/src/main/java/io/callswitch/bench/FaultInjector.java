@@ -33,6 +33,8 @@ import tools.jackson.databind.JsonNode;
 
 /** Injects and repairs a workload's faults, one at a time, on the calling thread. */
 final class FaultInjector {
+    /** The time for the requests that precede a fault with {@code at_seconds}. */
+    private static final double PREPARATION_SECONDS = 1;
 
     private final TargetCluster cluster;
     private final NodeSelectors selectors;
@@ -78,6 +80,7 @@ final class FaultInjector {
         };
         for (String target : targets) {
             clock.sleepFor(fault.afterSeconds());
+            clock.sleepUntil(RunClock.toMicros(fault.atSeconds() - PREPARATION_SECONDS));
             injectFault(fault, target);
         }
     }
@@ -129,9 +132,14 @@ final class FaultInjector {
             // Latencies are kept by the second, and a limit applies from a whole number of seconds into the fault.
             clock.sleepUntil(RunClock.toMicros(RunClock.toSecondIndex(clock.getMicros()) + 1));
         }
+        clock.sleepUntil(RunClock.toMicros(fault.atSeconds()));
+        consumers.takeDisconnectCounts();
         long startMicros = clock.getMicros();
         Outcome outcome = applyFault(fault, sides, status);
         listener.onStatus("Recovered: " + target + ", in " + outcome.recoveryMicros() / 1_000 + " ms");
+        consumers
+                .takeDisconnectCounts()
+                .forEach((cause, count) -> listener.onStatus("Disconnected " + count + " times: " + cause));
         LongSummaryStatistics reconnects = consumers.summarizeReconnects(startMicros);
         metrics.scrapeNodes();
         injections.add(new Injection(
@@ -214,6 +222,10 @@ final class FaultInjector {
                         0,
                         null,
                         new Surge(traffic, consumers, clock).runSurge(fault));
+            case EXTERNAL ->
+                new Outcome(
+                        measureMicros(() -> clock.sleepUntil(RunClock.toMicros(fault.atSeconds() + fault.seconds()))),
+                        0);
             case PAUSE_CONSUMERS -> consumerFaults.pauseConsumers(fault);
             case CONNECT_CONSUMERS -> consumerFaults.connectConsumers(fault);
             case STOP_CONSUMERS -> consumerFaults.stopConsumers(fault);

@@ -10,6 +10,7 @@ import io.callswitch.client.CallswitchClient;
 import io.callswitch.client.consumer.ConsumerBuilder;
 import io.callswitch.client.consumer.ConsumerListener;
 import io.callswitch.client.consumer.EventConsumer;
+import io.callswitch.client.model.CallswitchException;
 import io.callswitch.client.model.Event;
 import java.net.URI;
 import java.nio.ByteBuffer;
@@ -18,6 +19,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +37,7 @@ final class CheckedConsumer implements ConsumerListener {
     private final Function<CallswitchClient, ConsumerBuilder> configuration;
     private final long registeredOffset;
     private final ObjLongConsumer<Event> measurement;
+    private final Consumer<CallswitchException> disconnectListener;
     private volatile @Nullable EventConsumer consumer;
     private volatile long firstConnectionMicros = Long.MAX_VALUE;
     private volatile long lastReconnectMicros;
@@ -46,7 +49,9 @@ final class CheckedConsumer implements ConsumerListener {
             long afterOffset,
             RunClock clock,
             Function<CallswitchClient, ConsumerBuilder> configuration,
-            ObjLongConsumer<Event> measurement) {
+            ObjLongConsumer<Event> measurement,
+            Consumer<CallswitchException> disconnectListener) {
+        this.disconnectListener = disconnectListener;
         this.specification = specification;
         recorder = specification.createRecorder(checker, afterOffset);
         registeredOffset = afterOffset;
@@ -108,6 +113,11 @@ final class CheckedConsumer implements ConsumerListener {
         } else {
             parallelRecorder.recordConnection(consumerEpoch);
         }
+    }
+
+    @Override
+    public void onDisconnected(CallswitchException cause) {
+        disconnectListener.accept(cause);
     }
 
     @Override

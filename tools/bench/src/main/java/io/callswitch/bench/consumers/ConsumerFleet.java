@@ -47,6 +47,7 @@ public final class ConsumerFleet implements AutoCloseable {
     private final FeedObserver observer;
     private final ConsumerThreads threads;
     private final Applications applications;
+    private final DisconnectCounts disconnects = new DisconnectCounts();
     private final List<CheckedConsumer> consumers = new ArrayList<>();
 
     // An abandoned subscription would extend the cluster's retention.
@@ -213,6 +214,11 @@ public final class ConsumerFleet implements AutoCloseable {
                 .summaryStatistics();
     }
 
+    /** Returns how many connections and attempts have failed since the previous call, by cause. */
+    public Map<String, Long> takeDisconnectCounts() {
+        return disconnects.takeCounts();
+    }
+
     /** Returns a number that rises whenever any consumer advances. */
     public long sumProcessedOffsets() {
         return consumers.stream()
@@ -305,7 +311,8 @@ public final class ConsumerFleet implements AutoCloseable {
                 afterOffset,
                 clock,
                 client -> configureConsumer(client, stream, placement),
-                createMeasurement(stream, placement.thread(), /* countsFeed= */ consumers.isEmpty())));
+                createMeasurement(stream, placement.thread(), /* countsFeed= */ consumers.isEmpty()),
+                disconnects::addFailure));
         return consumers.getLast();
     }
 

@@ -12,8 +12,9 @@ import java.util.Objects;
 /**
  * One fault and its repair.
  *
- * @param target a node id, one of the selectors of this class, a site, a consumer group or a flow; empty for a cut
+ * @param target a node id, one of the selectors of this class, a site, a consumer group, a flow or the name of an external fault; empty for a cut
  * @param afterSeconds the delay after the previous fault's repair, or after the start of the measurement
+ * @param atSeconds the earliest start, counted from the start of the traffic
  * @param seconds the time until the repair starts
  * @param sides the node ids and selectors on each side of a cut
  * @param mbitPerSecond a slow link's rate at scale 1, or 0 for no limit
@@ -28,6 +29,7 @@ public record Fault(
         Type type,
         String target,
         double afterSeconds,
+        double atSeconds,
         double seconds,
         List<List<String>> sides,
         double mbitPerSecond,
@@ -92,6 +94,8 @@ public record Fault(
             checkUsage(type, "seconds", seconds != 0, /* expected= */ false);
         }
         checkKey(afterSeconds >= 0, "after_seconds", "must not be negative");
+        checkKey(atSeconds >= 0, "at_seconds", "must not be negative");
+        checkKey(atSeconds > 0 || type != Type.EXTERNAL, "at_seconds", "is required for the type external");
         checkKey(seconds >= 0, "seconds", "must not be negative");
         checkKey(mbitPerSecond >= 0, "mbit_per_second", "must not be negative");
         checkKey(0 <= delayMs && delayMs <= MAX_DELAY_MS, "delay_ms", "must be from 0 to " + MAX_DELAY_MS);
@@ -115,13 +119,13 @@ public record Fault(
 
     /** Describes a fault of a type that has no parameters. */
     public static Fault create(Type type, String target, double afterSeconds, double seconds) {
-        return new Fault(type, target, afterSeconds, seconds, List.of(), 0, 0, 0, 0, "", Direction.BOTH, 0);
+        return new Fault(type, target, afterSeconds, 0, seconds, List.of(), 0, 0, 0, 0, "", Direction.BOTH, 0);
     }
 
     /** Returns the node ids and selectors that this fault names. */
     public List<String> listNodeSelectors() {
         return switch (type) {
-            case PAUSE_CONSUMERS, CONNECT_CONSUMERS, STOP_CONSUMERS, SURGE -> List.of();
+            case PAUSE_CONSUMERS, CONNECT_CONSUMERS, STOP_CONSUMERS, SURGE, EXTERNAL -> List.of();
             case CUT -> sides.stream().flatMap(List::stream).toList();
             default -> type.isSiteFault() ? List.of() : List.of(target);
         };
@@ -194,7 +198,8 @@ public record Fault(
         SURGE,
         PAUSE_CONSUMERS,
         CONNECT_CONSUMERS,
-        STOP_CONSUMERS;
+        STOP_CONSUMERS,
+        EXTERNAL;
 
         @JsonValue
         public String getName() {
@@ -202,7 +207,7 @@ public record Fault(
         }
 
         public boolean needsLocalCluster() {
-            return this != DRAIN && this != DRAIN_SITE && this != SURGE && !targetsConsumers();
+            return this != DRAIN && this != DRAIN_SITE && this != SURGE && this != EXTERNAL && !targetsConsumers();
         }
 
         public boolean targetsConsumers() {

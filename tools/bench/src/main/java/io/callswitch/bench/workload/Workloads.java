@@ -26,6 +26,7 @@ public final class Workloads {
             "reconnect-storm",
             "desktops",
             "backlog",
+            "backlog-external",
             "short-lag",
             "partition-catch-up",
             "slow-handler",

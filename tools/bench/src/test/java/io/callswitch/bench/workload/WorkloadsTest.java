@@ -73,6 +73,7 @@ class WorkloadsTest {
             {extends: steady, faults: [{type: connect_consumers, target: by_type}]} | group with lag_seconds
             {extends: steady, consumers: {unfiltered: {lag_seconds: 1}}} | needs an unfiltered consumer
             {extends: backlog, faults: [{type: stop_consumers, target: next_shift}]} | precedes its connect_consumers
+            {extends: backlog, faults: [{type: external, target: outage}]} | is required for the type external
             {extends: backlog, repeat_faults: true} | cannot be repeated
             {extends: steady, sites: [{name: a, traffic_share: 1}]} | sites: needs at least two sites
             {extends: steady, sites: [{name: a, traffic_share: 1}, {name: a}]} | each with its own name
