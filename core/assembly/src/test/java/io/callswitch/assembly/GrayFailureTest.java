@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.callswitch.delivery.stream.StreamRequest;
 import io.callswitch.feed.proto.Filter;
+import io.callswitch.protocol.ErrorCode;
 import io.callswitch.protocol.Groups;
-import io.callswitch.testing.ExpectedFailure;
 import io.callswitch.testkit.DelayRange;
 import io.callswitch.testkit.LinkConditions;
 import io.callswitch.testkit.SimulatedNetwork;
@@ -92,8 +92,7 @@ class GrayFailureTest {
     }
 
     @Test
-    @ExpectedFailure(bug = "J12", message = "warnings")
-    void gatewayIsDegradedIfOnlyItsLinkToTheConsumersIsSlow() {
+    void streamsLeaveGatewayIfOnlyItsLinkToTheConsumersIsSlow() {
         List<TestStream> slowStreams = new ArrayList<>();
         for (String gatewayId : cluster.gatewayIds) {
             for (int index = 0; index < 5; index++) {
@@ -104,11 +103,12 @@ class GrayFailureTest {
                 }
             }
         }
-        meter.measureStallMicros(() -> slowStreams.forEach(stream -> stream.writable = false), 3 * SECOND);
+        meter.measureStallMicros(() -> {}, 2 * SECOND);
+        meter.measureStallMicros(() -> slowStreams.forEach(stream -> stream.writable = false), 6 * SECOND);
         assertThat(slowStreams).allMatch(stream -> !stream.events.isEmpty());
-        assertThat(cluster.readStatus().warnings())
-                .as("warnings")
-                .anyMatch(warning -> warning.startsWith("gateway-2 "));
+        assertThat(slowStreams)
+                .filteredOn(stream -> stream.errors.contains(ErrorCode.UNAVAILABLE))
+                .hasSizeGreaterThan(2);
     }
 
     private void assertBriefStall(Runnable fault, long maxStallMicros) {

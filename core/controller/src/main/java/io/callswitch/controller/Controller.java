@@ -257,6 +257,11 @@ public final class Controller implements ClusterView {
     }
 
     @Override
+    public boolean isSlowInDelivery() {
+        return health.isSlowInDelivery();
+    }
+
+    @Override
     public void addChangeListener(Runnable listener) {
         changeListeners.add(listener);
     }

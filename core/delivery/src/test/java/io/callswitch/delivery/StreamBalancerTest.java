@@ -18,6 +18,8 @@ import java.util.Map;
 import java.util.OptionalLong;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class StreamBalancerTest implements ClusterView {
     private static final List<String> NODE_IDS = List.of("a", "b", "c");
@@ -30,6 +32,7 @@ class StreamBalancerTest implements ClusterView {
     private final List<Runnable> listeners = new ArrayList<>();
     private int reconnectCount;
     private boolean usesLoadBalancer;
+    private boolean slowInDelivery;
 
     /** A consumer that reconnects to the suggested gateway or the next one, unless it knows only one. */
     private final class Client {
@@ -153,6 +156,76 @@ class StreamBalancerTest implements ClusterView {
     }
 
     @Test
+    void shedsTheMostExpensiveStreamsInStepsWhileDeliveryIsSlow() {
+        addClients(/* failsOver= */ true);
+        runSeconds(4);
+
+        degradeDelivery();
+        runSteps(3);
+        assertThat(clients.subList(20, 120)).allMatch(client -> client.gatewayIndex == 0);
+        assertThat(reconnectCount).isBetween(1, 20);
+
+        runSeconds(2);
+        assertThat(clients).noneMatch(client -> client.gatewayIndex == 0);
+    }
+
+    @Test
+    void closesNoStreamWhileEveryGatewayIsBehind() {
+        runSeconds(300);
+        for (int index = 0; index < NODE_IDS.size(); index++) {
+            gateways.get(index).feed.readsStalled = true;
+            addClients(/* failsOver= */ true);
+            for (Client client : clients.subList(clients.size() - 120, clients.size())) {
+                client.moveTo(index);
+            }
+        }
+        runSeconds(3);
+
+        degradeDelivery();
+        runSeconds(10);
+
+        assertThat(reconnectCount).isZero();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1,0", "8,4"})
+    void shedsOnlyStreamsWithFullSocketsIfTheyHaveMostOfTheEvents(int blockedCount, int expectedMoveCount) {
+        for (int index = 0; index < 3 * 20; index++) {
+            var client = new Client(
+                    index < 3 * 8
+                            ? TestGateway.ALL
+                            : Filter.newBuilder().addQueues("q1").build(),
+                    /* failsOver= */ true);
+            client.moveTo(index % 3);
+            clients.add(client);
+        }
+        runSeconds(3);
+        List<Client> blocked = clients.stream()
+                .filter(client -> client.gatewayIndex == 0)
+                .limit(blockedCount)
+                .toList();
+
+        blocked.forEach(client -> client.sink.drainBuffer(1));
+        for (int second = 0; second < 5 && reconnectCount == 0; second++) {
+            runSeconds(1);
+        }
+
+        assertThat(reconnectCount).isEqualTo(expectedMoveCount);
+        assertThat(blocked).filteredOn(client -> client.gatewayIndex != 0).hasSize(expectedMoveCount);
+    }
+
+    private void degradeDelivery() {
+        slowInDelivery = true;
+        healthByNodeId.put("a", Health.DEGRADED);
+        gateways.getFirst().submitToCore(listeners.getFirst());
+    }
+
+    @Override
+    public boolean isSlowInDelivery() {
+        return slowInDelivery;
+    }
+
+    @Test
     void movesStreamsThatNeverCatchUp() {
         runSeconds(300);
         gateways.getFirst().feed.readsStalled = true;
@@ -173,7 +246,11 @@ class StreamBalancerTest implements ClusterView {
     }
 
     private void runSeconds(int seconds) {
-        for (int step = 0; step < seconds * QUEUE_COUNT; step++) {
+        runSteps(seconds * QUEUE_COUNT);
+    }
+
+    private void runSteps(int stepCount) {
+        for (int step = 0; step < stepCount; step++) {
             String queue = "q" + step % QUEUE_COUNT;
             gateways.forEach(node -> node.submitToCore(() -> node.feed.appendEvents(node.createEvents(queue, 20))));
             clients.forEach(Client::reconnectIfClosed);

@@ -45,6 +45,11 @@ public interface ClusterView {
         return Health.HEALTHY;
     }
 
+    /** Returns whether this node is not healthy because of the delay of its delivery threads, which fewer streams would end. */
+    default boolean isSlowInDelivery() {
+        return false;
+    }
+
     /** Adds a listener that runs after any of these values has changed. */
     void addChangeListener(Runnable listener);
 }

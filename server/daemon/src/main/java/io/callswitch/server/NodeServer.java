@@ -255,7 +255,7 @@ final class NodeServer implements AutoCloseable {
                                         || controller.isReadyExceptForOutages(node.getFeed() == null
                                                 || node.getFeed().isAvailable())),
                         controller::isRefusingStreams,
-                        () -> controller.getHealth(config.nodeId()) != Health.HEALTHY,
+                        () -> controller.getHealth(config.nodeId()) != Health.HEALTHY && !controller.isSlowInDelivery(),
                         () -> controller.getSites().getLocalSite())
                 .register(router);
         new MetricsRoute(core, metrics, access.tokens(), config.dataDir()).register(router);

@@ -47,17 +47,22 @@ public final class Sockets {
     }
 
     public static ServerBootstrap createServerBootstrap(EventLoopScheduler scheduler, Consumer<Channel> initializer) {
-        return new ServerBootstrap()
+        var bootstrap = new ServerBootstrap()
                 .group(scheduler.getEventLoop())
                 .channel(USE_EPOLL ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
                 .option(ChannelOption.SO_REUSEADDR, true)
-                // Otherwise the epoll transport accepts one connection per cycle; see journal/decisions/catch-up.md.
-                .option(
-                        ChannelOption.RECVBUF_ALLOCATOR,
-                        new ServerChannelRecvByteBufAllocator()
-                                .respectMaybeMoreData(false)
-                                .maxMessagesPerRead(MAX_ACCEPTS_PER_CYCLE))
                 .childHandler(createCountingInitializer(initializer));
+        limitAcceptsPerCycle(bootstrap, MAX_ACCEPTS_PER_CYCLE);
+        return bootstrap;
+    }
+
+    /** By default the epoll transport accepts one connection per cycle; see journal/decisions/catch-up.md. */
+    public static void limitAcceptsPerCycle(ServerBootstrap bootstrap, int maxCount) {
+        bootstrap.option(
+                ChannelOption.RECVBUF_ALLOCATOR,
+                new ServerChannelRecvByteBufAllocator()
+                        .respectMaybeMoreData(false)
+                        .maxMessagesPerRead(maxCount));
     }
 
     /** Binds a listener and waits for the result. Call it from a thread other than the listener's. */

@@ -54,6 +54,7 @@ public final class HealthMonitor {
     private Delays delays = new Delays(0, 0, 0, 0, 0);
     private String degradationCause = "";
     private boolean hadStreams;
+    private boolean degradedByDelivery;
     private long peakDelayMicros;
     private long previousTickMicros;
 
@@ -63,6 +64,10 @@ public final class HealthMonitor {
             return Math.max(
                     getRequestMicros(),
                     Math.max(deliveryMicros - DELIVERY_LAG_ALLOWANCE_MICROS, feedMicros - FEED_LAG_ALLOWANCE_MICROS));
+        }
+
+        boolean areMostlyOfDelivery() {
+            return deliveryMicros - DELIVERY_LAG_ALLOWANCE_MICROS == getMaxMicros();
         }
 
         /** Returns whether streams have the longest delay. */
@@ -123,6 +128,11 @@ public final class HealthMonitor {
 
     public Health getHealth() {
         return tracker.getHealth();
+    }
+
+    /** Returns whether this node is not healthy because of the delay of its delivery threads. */
+    public boolean isSlowInDelivery() {
+        return degradedByDelivery && getHealth() != Health.HEALTHY;
     }
 
     /** Returns whether this node is degraded, and moving its streams has not helped or would take too long. */
@@ -254,6 +264,10 @@ public final class HealthMonitor {
                         .map(neighbor -> neighbor.isMeasured() ? neighbor.getLatestProbe() : Baselines.UNREACHABLE)
                         .toList());
         tracker.addSample(delayMicros, baselineMicros, tickCount, nowMicros);
+        if (tracker.isStillSlowAfter(0)) {
+            // The other delays of a saturated machine vary, and must not turn a lasting backlog into an evacuation.
+            degradedByDelivery = delays.areMostlyOfDelivery() || (degradedByDelivery && previous == Health.DEGRADED);
+        }
         if (previous == Health.HEALTHY && getHealth() == Health.DEGRADED) {
             degradationCause =
                     "the delay was %d ms for peers, %d ms for its disk, %d ms for trunks, %d ms for delivery and %d ms for the feed, against %d ms elsewhere"

@@ -39,6 +39,15 @@ public final class StreamBalancer {
     private static final int MAX_WAIT_TICKS = 600;
     private static final long MOVE_INTERVAL_MICROS = 4_000;
     private static final long EVACUATION_MICROS = 1_500_000;
+    /** Longer than a gateway stays degraded after its last slow tick. */
+    private static final long SHED_INTERVAL_MICROS = 700_000;
+    /** A gateway with a full link has a low cost afterwards, and would get the same streams back. */
+    private static final long LINK_HOLD_MICROS = 60_000_000;
+    /** A thread can start about four times as many streams in a tick. Balancing moves half as many. */
+    private static final int STORM_STREAMS_PER_TICK = 500;
+
+    private static final Problem SHED =
+            new Problem(ErrorCode.UNAVAILABLE, "This gateway cannot keep up with its streams. Connect to another one.");
     private static final Problem MOVED = new Problem(
             ErrorCode.UNAVAILABLE, "This gateway has more than its share of the streams. Connect to another one.");
 
@@ -47,14 +56,19 @@ public final class StreamBalancer {
     private final ClusterView cluster;
     private final Feed feed;
     private final StreamRegistry registry;
+    private final List<DeliveryLoop> loops;
     private final List<StreamMover> movers;
     private final Map<String, ReceivedLoad> loadsByNodeId = new TreeMap<>();
-    private final Queue<MovePlanner.Move<StreamMover.Candidate>> pendingMoves = new ArrayDeque<>();
+    private final Queue<MovePlanner.Move<StreamMover.Sample>> pendingMoves = new ArrayDeque<>();
     private final BooleanSupplier isWarmingUp;
     private final BooleanSupplier hasBetterGateways;
     private long tickMicros;
     private long tickOffset;
     private boolean evacuating;
+    private int shedStepCount;
+    private long linkHoldEndMicros = Long.MIN_VALUE;
+    private int previousStreamCount;
+    private long shedCount;
     private int waitTicks = MIN_WAIT_TICKS;
     private int imbalancedTicks;
     /** The targets of the previous round, which has failed if their total cost is below {@code expectedTargetCost}. */
@@ -81,6 +95,7 @@ public final class StreamBalancer {
         this.registry = registry;
         this.isWarmingUp = isWarmingUp;
         this.hasBetterGateways = hasBetterGateways;
+        this.loops = loops;
         movers = loops.stream().map(StreamMover::new).toList();
     }
 
@@ -99,26 +114,41 @@ public final class StreamBalancer {
                 .registerGauge(
                         "delivery_stream_cost",
                         "The estimated cost of this gateway's streams, in events per second.",
-                        this::sumCosts);
+                        () -> ShedPlanner.sumCosts(listSamples()));
         environment
                 .metrics()
                 .registerCounter(
                         "delivery_moved_streams", "Streams that were closed to balance the gateways.", () -> moveCount);
+        environment
+                .metrics()
+                .registerCounter(
+                        "delivery_shed_streams",
+                        "Streams that were closed because this gateway's threads or link could not keep up.",
+                        () -> shedCount);
     }
 
-    private long sumCosts() {
-        return movers.stream().mapToLong(StreamMover::getTotalCost).sum();
+    private List<StreamMover.Sample> listSamples() {
+        return movers.stream().flatMap(mover -> mover.getSamples().stream()).toList();
     }
 
     private void runTick() {
-        long cost = sumCosts();
+        List<StreamMover.Sample> samples = listSamples();
+        long cost = ShedPlanner.sumCosts(samples);
         requestSamples();
         loadsByNodeId.values().removeIf(received -> received.expiryMicros() <= core.getMonotonicMicros());
-        // Gateways with little load exchange nothing.
+        if (shedStreams(ShedPlanner.selectForLink(samples))) {
+            linkHoldEndMicros = core.getMonotonicMicros() + LINK_HOLD_MICROS;
+        }
+        int streamCount = loops.getFirst().getContext().metrics().openStreams.intValue();
+        boolean hasBacklog =
+                ShedPlanner.hasBacklog(samples) || streamCount - previousStreamCount >= STORM_STREAMS_PER_TICK;
+        previousStreamCount = streamCount;
+        // Healthy gateways with little load exchange nothing.
         if (cost > MovePlanner.MIN_EXCESS_COST
+                || cluster.getNodes().stream().anyMatch(node -> cluster.getHealth(node.getId()) != Health.HEALTHY)
                 || loadsByNodeId.values().stream()
                         .anyMatch(received -> received.load().getCost() > MovePlanner.MIN_EXCESS_COST)) {
-            reportLoad(cost);
+            reportLoad(cost, hasBacklog || !ShedPlanner.selectForLink(samples).isEmpty());
         }
         Map<String, Long> targetCosts = findTargetCosts();
         if (MovePlanner.computeExcess(cost, targetCosts) == 0) {
@@ -126,7 +156,7 @@ public final class StreamBalancer {
             waitTicks = MIN_WAIT_TICKS;
             expectedTargetCost = 0;
         } else if (pendingMoves.isEmpty() && ++imbalancedTicks >= waitTicks) {
-            startRound(cost, targetCosts);
+            startRound(samples, cost, targetCosts);
         }
     }
 
@@ -139,10 +169,12 @@ public final class StreamBalancer {
         movers.forEach(mover -> mover.requestSample(feedEventsPerSecond));
     }
 
-    private void reportLoad(long cost) {
+    private void reportLoad(long cost, boolean behind) {
         GatewayLoad load = GatewayLoad.newBuilder()
                 .setCost(cost)
-                .setAcceptsStreams(!isWarmingUp.getAsBoolean()
+                .setAcceptsStreams(!behind
+                        && core.getMonotonicMicros() >= linkHoldEndMicros
+                        && !isWarmingUp.getAsBoolean()
                         && registry.findRefusal() == null
                         && cluster.getHealth(environment.nodeId()) == Health.HEALTHY)
                 .build();
@@ -154,10 +186,14 @@ public final class StreamBalancer {
 
     /** A distant gateway would delay a stream's events, and carry them over a long link once more. */
     private Map<String, Long> findTargetCosts() {
+        return findTargetCosts(/* distant= */ false);
+    }
+
+    private Map<String, Long> findTargetCosts(boolean distant) {
         Map<String, Long> costs = new TreeMap<>();
         loadsByNodeId.forEach((nodeId, received) -> {
             if (received.load().getAcceptsStreams()
-                    && !cluster.getSites().isDistant(nodeId)
+                    && cluster.getSites().isDistant(nodeId) == distant
                     && cluster.getHealth(nodeId) == Health.HEALTHY) {
                 costs.put(nodeId, received.load().getCost());
             }
@@ -165,11 +201,11 @@ public final class StreamBalancer {
         return costs;
     }
 
-    private void startRound(long cost, Map<String, Long> targetCosts) {
+    private void startRound(List<StreamMover.Sample> samples, long cost, Map<String, Long> targetCosts) {
         String localUrl = findUrl(environment.nodeId());
-        List<StreamMover.Candidate> candidates = movers.stream()
-                .flatMap(mover -> mover.getCandidates().stream())
-                .filter(candidate -> candidate.stream().getSink().isMovable(localUrl))
+        List<StreamMover.Sample> candidates = samples.stream()
+                .filter(candidate ->
+                        candidate.sending() && candidate.stream().getSink().isMovable(localUrl))
                 .collect(Collectors.toCollection(ArrayList::new));
         // A random sample also balances what the costs omit, such as memory and the size of the next reconnect storm.
         Collections.shuffle(candidates, core.getRandom());
@@ -177,7 +213,7 @@ public final class StreamBalancer {
                 cost,
                 targetCosts,
                 candidates,
-                StreamMover.Candidate::cost,
+                StreamMover.Sample::cost,
                 candidate -> candidate.stream().getSink().isDirect(localUrl)));
         imbalancedTicks = 0;
         // This gateway's own cost shows nothing, because a load balancer also sends it the streams that the others
@@ -198,7 +234,7 @@ public final class StreamBalancer {
     }
 
     private void moveNextStream() {
-        MovePlanner.Move<StreamMover.Candidate> move = pendingMoves.poll();
+        MovePlanner.Move<StreamMover.Sample> move = pendingMoves.poll();
         if (move == null) {
             return;
         }
@@ -217,20 +253,58 @@ public final class StreamBalancer {
                 .orElse("");
     }
 
-    /** A degraded gateway refuses streams only half of the time, so that a consumer with no alternative still gets its events. */
-    private void evacuateIfDegraded() {
-        if (evacuating
-                || cluster.getHealth(environment.nodeId()) != Health.DEGRADED
-                || !hasBetterGateways.getAsBoolean()) {
-            return;
+    /** Sends each of {@code samples} to the gateway with the lowest cost, of those that keep up. Returns whether it moved any. */
+    private boolean shedStreams(List<StreamMover.Sample> samples) {
+        Map<String, Long> nearCosts = findTargetCosts();
+        Map<String, Long> costs = nearCosts.isEmpty() ? findTargetCosts(/* distant= */ true) : nearCosts;
+        String localUrl = findUrl(environment.nodeId());
+        long previousCount = shedCount;
+        for (StreamMover.Sample sample : samples) {
+            if (!costs.isEmpty() && sample.stream().getSink().hasAlternative(localUrl)) {
+                String targetId = Collections.min(costs.entrySet(), Map.Entry.comparingByValue())
+                        .getKey();
+                costs.merge(targetId, sample.cost(), Long::sum);
+                shedCount++;
+                sample.shedTo(findUrl(targetId), SHED);
+            }
         }
+        return shedCount > previousCount;
+    }
+
+    /** Fewer streams end a delay of delivery. While no other gateway keeps up, a move would only add a connection and a backlog to the cluster's work. */
+    private void shedNextStreams() {
+        String localUrl = findUrl(environment.nodeId());
+        List<StreamMover.Sample> movable = listSamples().stream()
+                .filter(sample -> sample.stream().getSink().hasAlternative(localUrl))
+                .toList();
+        shedStepCount = shedStreams(ShedPlanner.selectForDelay(movable, shedStepCount)) ? shedStepCount + 1 : 0;
+        scheduleNextEvacuation(SHED_INTERVAL_MICROS);
+    }
+
+    private void scheduleNextEvacuation(long delayMicros) {
         evacuating = true;
-        registry.setDegraded(true);
-        movers.forEach(mover -> mover.requestEvacuation(StreamRegistry.DEGRADED));
-        core.schedule(EVACUATION_MICROS, () -> registry.setDegraded(false));
-        core.schedule(2 * EVACUATION_MICROS, () -> {
+        core.schedule(delayMicros, () -> {
             evacuating = false;
             evacuateIfDegraded();
         });
+    }
+
+    /** A degraded gateway refuses streams only half of the time, so that a consumer with no alternative still gets its events. */
+    private void evacuateIfDegraded() {
+        if (evacuating) {
+            return;
+        }
+        if (cluster.getHealth(environment.nodeId()) != Health.DEGRADED || !hasBetterGateways.getAsBoolean()) {
+            shedStepCount = 0;
+            return;
+        }
+        if (cluster.isSlowInDelivery()) {
+            shedNextStreams();
+            return;
+        }
+        registry.setDegraded(true);
+        movers.forEach(mover -> mover.requestEvacuation(StreamRegistry.DEGRADED));
+        core.schedule(EVACUATION_MICROS, () -> registry.setDegraded(false));
+        scheduleNextEvacuation(2 * EVACUATION_MICROS);
     }
 }

@@ -12,6 +12,8 @@ public final class StreamCost {
     private long eventCount;
     private long scannedOffset;
     private double matchFraction;
+    private long eventRate;
+    private int blockedSampleCount;
 
     public void recordEvents(int count) {
         eventCount += count;
@@ -28,7 +30,18 @@ public final class StreamCost {
             scannedOffset = newScannedOffset;
             eventCount = 0;
         }
-        long eventRate = Math.round(matchFraction * feedEventsPerSecond);
+        eventRate = Math.round(matchFraction * feedEventsPerSecond);
         return IDLE_COST + eventRate + WRITE_COST * Math.min(eventRate, MAX_WRITES_PER_SECOND);
+    }
+
+    /** Returns the events per second of the live stream, as of the last sample. */
+    long getEventRate() {
+        return eventRate;
+    }
+
+    /** Returns for how many consecutive samples, including this one, the stream has been behind its socket. */
+    int sampleSocket(boolean behindSocket) {
+        blockedSampleCount = behindSocket ? blockedSampleCount + 1 : 0;
+        return blockedSampleCount;
     }
 }

@@ -3,6 +3,7 @@ package io.callswitch.delivery.balance;
 import io.callswitch.delivery.DeliveryLoop;
 import io.callswitch.delivery.stream.EventStream;
 import io.callswitch.protocol.Problem;
+import io.callswitch.runtime.Scheduler;
 import java.util.List;
 
 /** The part of {@link StreamBalancer} that runs on one delivery loop. Its methods are called on the core thread. */
@@ -11,17 +12,26 @@ final class StreamMover {
     private static final long RESET_DELAY_MICROS = 150_000;
 
     private final DeliveryLoop loop;
+    private volatile List<Sample> samples = List.of();
 
-    private volatile long totalCost;
-    private volatile List<Candidate> candidates = List.of();
-
-    /** A stream and its latest cost. */
-    record Candidate(EventStream stream, long cost) {
+    /**
+     * A stream at the latest tick.
+     *
+     * @param blockedTickCount for how many ticks it has been behind its socket
+     */
+    record Sample(
+            EventStream stream, long cost, long eventRate, boolean sending, boolean starting, int blockedTickCount) {
         void moveTo(String gatewayUrl, Problem problem) {
             stream.getScheduler().execute(() -> {
                 stream.getSink().suggestGateway(gatewayUrl);
                 stream.closeWithProblem(problem);
             });
+        }
+
+        /** Also discards the output that the consumer has not read by then. */
+        void shedTo(String gatewayUrl, Problem problem) {
+            moveTo(gatewayUrl, problem);
+            stream.getScheduler().execute(() -> scheduleReset(stream.getScheduler(), List.of(stream)));
         }
     }
 
@@ -29,17 +39,13 @@ final class StreamMover {
         this.loop = loop;
     }
 
-    long getTotalCost() {
-        return totalCost;
-    }
-
-    List<Candidate> getCandidates() {
-        return candidates;
+    List<Sample> getSamples() {
+        return samples;
     }
 
     void requestSample(double feedEventsPerSecond) {
-        if (totalCost > 0 || loop.getContext().metrics().openStreams.sum() > 0) {
-            loop.getScheduler().execute(() -> sampleCosts(feedEventsPerSecond));
+        if (!samples.isEmpty() || loop.getContext().metrics().openStreams.sum() > 0) {
+            loop.getScheduler().execute(() -> sampleStreams(feedEventsPerSecond));
         }
     }
 
@@ -47,20 +53,25 @@ final class StreamMover {
         loop.getScheduler().execute(() -> {
             List<EventStream> streams = loop.listStreams();
             loop.closeStreams(problem);
-            loop.getScheduler()
-                    .schedule(
-                            RESET_DELAY_MICROS,
-                            () -> streams.forEach(stream -> stream.getSink().resetConnection()));
+            scheduleReset(loop.getScheduler(), streams);
         });
     }
 
-    private void sampleCosts(double feedEventsPerSecond) {
-        List<Candidate> samples = loop.listStreams().stream()
-                .map(stream -> new Candidate(
-                        stream, stream.getCost().sampleCost(stream.getScannedOffset(), feedEventsPerSecond)))
+    private static void scheduleReset(Scheduler scheduler, List<EventStream> streams) {
+        scheduler.schedule(
+                RESET_DELAY_MICROS,
+                () -> streams.forEach(stream -> stream.getSink().resetConnection()));
+    }
+
+    private void sampleStreams(double feedEventsPerSecond) {
+        samples = loop.listStreams().stream()
+                .map(stream -> new Sample(
+                        stream,
+                        stream.getCost().sampleCost(stream.getScannedOffset(), feedEventsPerSecond),
+                        stream.getCost().getEventRate(),
+                        stream.isSending(),
+                        stream.isStarting(),
+                        stream.getCost().sampleSocket(stream.isBehindSocket())))
                 .toList();
-        totalCost = samples.stream().mapToLong(Candidate::cost).sum();
-        candidates =
-                samples.stream().filter(sample -> sample.stream().isSending()).toList();
     }
 }

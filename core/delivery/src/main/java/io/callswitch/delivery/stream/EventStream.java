@@ -44,6 +44,8 @@ public final class EventStream {
     private boolean closedByConsumer = true;
     private long consumerEpoch;
     private boolean socketCheckScheduled;
+    private boolean wasLive;
+    private boolean behindSocket;
     private @Nullable Runnable releaseFilter;
 
     public EventStream(DeliveryLoop loop, StreamRequest request, StreamSink sink) {
@@ -135,6 +137,16 @@ public final class EventStream {
     /** Returns whether the stream is live, or is behind and waits only for this gateway. */
     public boolean isSending() {
         return state == StreamState.LIVE || state == StreamState.CATCHING_UP;
+    }
+
+    /** Returns whether the stream is connecting or catching up. */
+    public boolean isStarting() {
+        return state == StreamState.OPENING || state == StreamState.CATCHING_UP;
+    }
+
+    /** Returns whether the stream was live, and has been behind since it found its socket full. */
+    public boolean isBehindSocket() {
+        return behindSocket && !isClosed();
     }
 
     boolean isStandby() {
@@ -272,6 +284,7 @@ public final class EventStream {
     void blockOnSocket() {
         setState(StreamState.BLOCKED);
         socketBlocked = true;
+        behindSocket = wasLive;
     }
 
     /** Every change of the state takes the stream out of its group. */
@@ -294,6 +307,8 @@ public final class EventStream {
         state = next;
         if (next == StreamState.LIVE) {
             metrics.liveStreams.increment();
+            wasLive = true;
+            behindSocket = false;
         } else if (next == StreamState.BLOCKED) {
             metrics.blockedStreams.increment();
         } else if (next == StreamState.CATCHING_UP) {

@@ -60,6 +60,11 @@ public interface StreamSink {
         return true;
     }
 
+    /** Returns whether the consumer may know another gateway, even if it prefers to stay. The core thread calls it. */
+    default boolean hasAlternative(String gatewayUrl) {
+        return true;
+    }
+
     /** Returns whether the consumer used this gateway's own {@code gatewayUrl}, and so can follow a suggestion. The core thread calls it. */
     default boolean isDirect(String gatewayUrl) {
         return true;

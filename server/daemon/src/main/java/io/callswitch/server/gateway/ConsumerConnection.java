@@ -233,6 +233,11 @@ final class ConsumerConnection implements StreamSink, StreamListener {
         return movable == null ? !isDirect(gatewayUrl) : movable.equals("true");
     }
 
+    @Override
+    public boolean hasAlternative(String gatewayUrl) {
+        return exchange.getQueryParameter("movable") != null || !isDirect(gatewayUrl);
+    }
+
     /** A client that addresses this gateway by another name probably uses a load balancer. */
     @Override
     public boolean isDirect(String gatewayUrl) {

@@ -18,8 +18,6 @@ import io.netty.handler.codec.http.HttpResponseEncoder;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +25,9 @@ import org.jspecify.annotations.Nullable;
 /** Accepts client connections and spreads them over schedulers. Closing a scheduler closes its connections. */
 public final class HttpServer {
     public static final int MAX_REQUEST_BYTES = CallLimits.MAX_REQUEST_BYTES;
+
+    /** More than a {@link ConnectionPacer} starts, so that a storm waits there. The kernel's queue is in arrival order, and drops SYNs when it is full. */
+    private static final int MAX_ACCEPTS_PER_CYCLE = 256;
 
     private static final Duration AUTHENTICATION_TIMEOUT_AT_LIMIT = Duration.ofMillis(300);
     private static final WriteBufferWaterMark WRITE_BUFFER_LIMITS = new WriteBufferWaterMark(64 * 1024, 128 * 1024);
@@ -38,7 +39,7 @@ public final class HttpServer {
     private final List<EventLoopScheduler> schedulers;
     private final RequestDispatcher dispatcher;
 
-    private final Map<EventLoopScheduler, HandshakePacer> handshakePacers = new ConcurrentHashMap<>();
+    private final List<ConnectionPacer> pacers;
     private final ConnectionLimiter limiter;
     private Predicate<EventLoopScheduler> isBusy = _ -> false;
 
@@ -57,6 +58,11 @@ public final class HttpServer {
     public HttpServer(Options options, List<EventLoopScheduler> schedulers, Router router, AccessControl access) {
         this.options = options;
         this.schedulers = schedulers;
+        ConnectionPacer.Limits pacerLimits =
+                options.tls() == null ? ConnectionPacer.PLAINTEXT_LIMITS : ConnectionPacer.TLS_LIMITS;
+        this.pacers = schedulers.stream()
+                .map(scheduler -> new ConnectionPacer(scheduler, pacerLimits))
+                .toList();
         this.dispatcher = new RequestDispatcher(router, access, new CorsPolicy(options.corsOrigins()));
         this.limiter =
                 new ConnectionLimiter(options.maxConnections(), Integer.MAX_VALUE, AUTHENTICATION_TIMEOUT_AT_LIMIT);
@@ -70,6 +76,7 @@ public final class HttpServer {
     /** Starts listening and returns the bound port. Call it from a thread that is not one of the schedulers. */
     public int listen(HostPort address) {
         var bootstrap = Sockets.createServerBootstrap(schedulers.getFirst(), _ -> {});
+        Sockets.limitAcceptsPerCycle(bootstrap, MAX_ACCEPTS_PER_CYCLE);
         var acceptor = new Acceptor(bootstrap.config().childHandler());
         bootstrap.handler(
                 Sockets.createInitializer(listener -> listener.pipeline().addLast(limiter, acceptor)));
@@ -88,7 +95,6 @@ public final class HttpServer {
         ChannelPipeline pipeline = channel.pipeline();
         if (options.tls() != null) {
             pipeline.addLast(options.tls().get().serverContext().newHandler(channel.alloc()));
-            handshakePacers.computeIfAbsent(scheduler, HandshakePacer::new).addChannel(channel);
         }
         var timeouts = new RequestTimeouts(scheduler, options.requestTimeout());
         var decoder = new RequestDecoder();
@@ -115,7 +121,8 @@ public final class HttpServer {
             channel.pipeline()
                     .addLast(
                             commonInitializer,
-                            Sockets.createInitializer(_ -> initializeConnection(channel, scheduler)));
+                            Sockets.createInitializer(_ -> pacers.get(schedulerIndex)
+                                    .addChannel(channel, () -> initializeConnection(channel, scheduler))));
             scheduler.getEventLoop().register(channel);
         }
     }
