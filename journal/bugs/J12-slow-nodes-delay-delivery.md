@@ -1,9 +1,7 @@
-# A gateway with a slow link to its consumers keeps its streams (open)
+# A gateway with a slow link to its consumers kept its streams
 
 - **Found by:** a review of the journal (a model).
-- **Symptom:** `gray-failure` misses its limit when a gateway's link is slow. See [the earlier work](../decisions/gray-failures.md).
-  It held in one run of 0.3.0 on 32 idle cores.
+- **Symptom:** `gray-failure` missed its limit when a gateway's link was slow. See [the earlier work](../decisions/gray-failures.md).
 - **Cause:** A node's health includes no delay in its consumers' sockets, so a link that still passes the peers' probes in time looks healthy.
-- **Open:** No fix was built. A count of full sockets would let slow consumers evict all other streams of a healthy gateway, and a filtered
-  stream's backlog never fills its socket. A fix needs each connection's round-trip time from the kernel.
-- **Test:** The expected failure `GrayFailureTest.gatewayIsDegradedIfOnlyItsLinkToTheConsumersIsSlow`
+- **Fix:** The gateway [moves only the streams whose sockets are full](../decisions/stream-storms.md#a-full-link), and its health does not change.
+- **Test:** `GrayFailureTest.streamsLeaveGatewayIfOnlyItsLinkToTheConsumersIsSlow`, and `StreamBalancerTest`. No run with a real slow link has shown it.

@@ -304,6 +304,26 @@ test("instances divide partitions evenly as they come and go, and handle each ev
   );
 });
 
+test("instances that start after a change to one partition still wait for each other", async () => {
+  await client.createSubscription("shrunk", { partitions: 2 });
+  const startInstance = () => client.consumeSubscription("shrunk", () => {});
+  const first = startInstance();
+  await first.waitUntilReady();
+  await client.updateSubscription("shrunk", { partitions: 1 });
+  await waitUntil("the change is active", async () => (await client.getSubscription("shrunk")).partitions === 1);
+  await first.stop();
+
+  const holder = startInstance();
+  await holder.waitUntilReady();
+  await waitUntil("an instance holds the partition", () => holder.processedOffset !== undefined);
+  const { consumer_epoch } = await client.getSubscription("shrunk");
+  const standby = startInstance();
+  await standby.waitUntilReady();
+
+  assert.equal((await client.getSubscription("shrunk")).consumer_epoch, consumer_epoch);
+  await Promise.all([standby.stop(), holder.stop()]);
+});
+
 test("running instances follow changes of the partitions and the filter, and handle each event once", async () => {
   const { acked_offset } = await client.createSubscription("changing");
   const offsets: number[] = [];

@@ -77,6 +77,8 @@ export class EventConsumer {
     this.#done = this.#consumePartition({
       partition: options.partition,
       isShared: options.standby ?? false,
+      sharesIfAsked:
+        source.getSubscription && !options.standby && (options.partition ?? options.afterOffset) === undefined,
       instance,
     }).then(() => {
       this.#resolveReadiness(false);
@@ -162,7 +164,7 @@ export class EventConsumer {
   }
 
   /** A gateway refuses a stream that names none of several partitions. So a subscription with one partition needs no extra request. */
-  async #sharePartitions({ instance }: Assignment, refusal: unknown): Promise<void> {
+  async #sharePartitions({ instance, sharesIfAsked }: Assignment, refusal: unknown): Promise<void> {
     let subscription: Subscription | undefined;
     try {
       subscription = await this.source.getSubscription?.();
@@ -170,7 +172,7 @@ export class EventConsumer {
       if (error instanceof CallswitchError && error.retryable) return;
       throw error;
     }
-    if (!(subscription && subscription.partitions > 1)) throw refusal;
+    if (!(subscription && (subscription.partitions > 1 || (subscription.shared && sharesIfAsked)))) throw refusal;
     if (this.options.afterOffset !== undefined) {
       throw new TypeError(
         `Subscription ${subscription.name} has an offset for each partition. Use loadOffset instead of afterOffset`,

@@ -6,6 +6,7 @@ import { fetchResponse, IS_NODE } from "../transport/http.js";
 import { appendQuery } from "../transport/paths.js";
 import { openEventStream, openWebSocketStream, type StreamReader } from "../transport/stream-readers.js";
 import { AttemptController, getBackoffMs, waitForDelay } from "../transport/timers.js";
+import { UnmatchedRange } from "./unmatched-range.js";
 
 const MAX_BACKOFF_MS = 1000;
 const MAX_TIMEOUT_DOUBLINGS = 8;
@@ -30,6 +31,8 @@ export interface Assignment {
   partition: number | undefined;
   /** Whether the stream waits for its partition, and releases it to other instances. */
   isShared: boolean;
+  /** Whether the consumer names neither a partition nor an offset, and shares the subscription if the gateway asks for that. */
+  sharesIfAsked?: boolean;
   instance: { readonly id: string; attemptCount: number; hasConnected: boolean };
 }
 
@@ -76,6 +79,8 @@ async function checkHealth(url: string, stopSignal: AbortSignal): Promise<boolea
 export class ResumingStream {
   /** The current connection, from its `ready` message until it fails. */
   connection: Connection | undefined;
+
+  readonly unmatchedRange = new UnmatchedRange();
 
   #failureCount = 0;
   #retryHintMs = 0;
@@ -223,7 +228,8 @@ export class ResumingStream {
     // After a failed upgrade, the same request by HTTP gets the gateway's error.
     const reader = this.source.usesWebSocket ? await openWebSocketStream(createAttemptUrl(), signal) : undefined;
     const headers = { ...this.source.headers };
-    // The CORS policy of 0.3.0 does not allow this header.
+    // The CORS policy of 0.3.0 does not allow these headers.
+    if (IS_NODE && this.assignment.sharesIfAsked && this.#consumerEpoch === 0) headers["callswitch-sharing"] = "auto";
     if (IS_NODE && this.sink.onBarriers && partition !== undefined) headers["callswitch-barriers"] = "client";
     return reader ?? openEventStream(createAttemptUrl(), headers, signal);
   }
@@ -240,6 +246,7 @@ export class ResumingStream {
         }
       } else if (message.type === "heartbeat") {
         offset = Math.max(offset ?? 0, message.scanned_offset);
+        this.unmatchedRange.addHeartbeat(message.scanned_offset, message.unmatched_event_count);
       } else if (message.type === "ready") {
         this.#consumerEpoch = message.consumer_epoch;
         this.#failureCount = 0;

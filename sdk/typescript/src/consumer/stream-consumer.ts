@@ -72,7 +72,16 @@ export class StreamConsumer implements PartitionContext {
         const { connection } = this.#stream;
         const sendTimeMs = (this.#lastRequestTimeMs = performance.now());
         this.#lease.limitFrom(sendTimeMs);
-        const state = await sendAcknowledgment({ ...acknowledgment, partition: assignment.partition }, requestOptions);
+        const unmatchedCount =
+          "offset" in acknowledgment && this.#stream.unmatchedRange.countEventsThrough(acknowledgment.offset);
+        const state = await sendAcknowledgment(
+          {
+            ...acknowledgment,
+            partition: assignment.partition,
+            ...(unmatchedCount && { unmatched_event_count: unmatchedCount }),
+          },
+          requestOptions,
+        );
         if (connection && connection === this.#stream.connection) this.#renewLease(sendTimeMs);
         return state;
       });

@@ -302,6 +302,10 @@ paths:
             With `client`, a causal partition does not wait at a join. It sends `barriers` messages, and the consumer delays the calls that
             they list.
           schema: {type: string, enum: [gateway, client], default: gateway}
+        - name: Callswitch-Sharing
+          in: header
+          description: With `auto`, a request that names no `partition` gets 400 from a `shared` subscription, even if that has only one.
+          schema: {type: string, enum: [none, auto], default: none}
         - name: resume_epoch
           in: query
           description: The same as `Callswitch-Resume-Epoch`, for browsers. The header overrides it.

@@ -73,6 +73,7 @@ Subscription:
         partitions: {type: integer, minimum: 1}
         order: {$ref: '#/components/schemas/Order'}
         pending_change: {$ref: '#/components/schemas/PendingChange'}
+        shared: {type: boolean, description: Present if the subscription has or had several partitions.}
         expired: {type: boolean}
         partition_states:
           description: Present if there are several partitions.
@@ -126,6 +127,7 @@ OffsetAcknowledgment:
       required: [offset]
       properties:
         offset: {$ref: '#/components/schemas/Offset'}
+        unmatched_event_count: {$ref: '#/components/schemas/UnmatchedEventCount'}
 CallsAcknowledgment:
   description: Acknowledges each named call's events up to a sequence.
   allOf:
@@ -154,6 +156,13 @@ HeartbeatMessage:
   properties:
     type: {type: string, const: heartbeat}
     scanned_offset: {$ref: '#/components/schemas/Offset'}
+    unmatched_event_count: {$ref: '#/components/schemas/UnmatchedEventCount'}
+UnmatchedEventCount:
+  description: >-
+    The number of consecutive events through the offset that do not match the subscription. Repeat a heartbeat's in the acknowledgment of its
+    offset, so that a stored offset before those events stays valid once they have expired.
+  type: integer
+  minimum: 0
 StandbyMessage:
   description: Another consumer holds the partition. This message repeats in place of heartbeats until `ready`.
   type: object

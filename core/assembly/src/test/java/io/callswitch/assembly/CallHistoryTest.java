@@ -414,7 +414,6 @@ class CallHistoryTest {
     }
 
     @Test
-    @ExpectedFailure(bug = "cursors-2", message = "calls after the first page")
     void omitsNoExpiredLiveCallThatGetsAnEventBetweenPages() {
         for (int index = 0; index < 12; index++) {
             createManualCall();
@@ -436,6 +435,26 @@ class CallHistoryTest {
         assertThat(findCallsAfter(cursor).stream().map(CallSummary::getCallId).toList())
                 .as("calls after the first page")
                 .containsExactlyInAnyOrderElementsOf(remainingIds);
+    }
+
+    @Test
+    void findsALiveCallByAnExpiredNumberAfterItsNextEvent() {
+        String callId = getValue(cluster.sendCommand(
+                        "",
+                        traffic.createOriginate()
+                                .setTrunk(Trunks.MANUAL)
+                                .setTo("+16175550123")
+                                .build()))
+                .getCallId();
+        cluster.simulation.runFor(SECOND);
+        expireEventsThrough(getFeed().getEndOffset());
+        cluster.sendCommand(
+                callId,
+                traffic.createCommand(Command.Type.ENQUEUE).setQueue("sales").build());
+        cluster.simulation.runFor(SECOND);
+
+        assertThat(findCallIds(Map.of(SearchField.NUMBER, "+16175550123", SearchField.QUEUE, "sales")))
+                .containsExactly(callId);
     }
 
     @Test

@@ -26,6 +26,7 @@ final class RecordingSink implements StreamSink {
     final List<Long> ackRequests = new ArrayList<>();
     final List<String> awaitedCallIds = new ArrayList<>();
     final List<BarrierList> barrierLists = new ArrayList<>();
+    long unmatchedEventCount;
     int standbyCount;
     boolean releaseRequested;
     boolean ready;
@@ -141,6 +142,12 @@ final class RecordingSink implements StreamSink {
         assertThat(scannedOffset).isGreaterThanOrEqualTo(position);
         position = scannedOffset;
         heartbeats.add(new Heartbeat(scannedOffset, offsets.size()));
+    }
+
+    @Override
+    public void sendHeartbeat(long scannedOffset, long count) {
+        unmatchedEventCount = count;
+        sendHeartbeat(scannedOffset);
     }
 
     @Override

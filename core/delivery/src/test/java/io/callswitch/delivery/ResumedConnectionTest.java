@@ -9,7 +9,6 @@ import io.callswitch.delivery.subscription.Acknowledgment;
 import io.callswitch.feed.ConsumerIdentity;
 import io.callswitch.protocol.ErrorCode;
 import io.callswitch.protocol.proto.EventType;
-import io.callswitch.testing.ExpectedFailure;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -133,13 +132,14 @@ class ResumedConnectionTest {
     }
 
     @Test
-    @ExpectedFailure(bug = "connectors-2", message = "has expired")
     void acceptsAStoredOffsetAfterAnAcknowledgmentAtAGatewayWithoutTheStream() {
+        node.environment.network().getFormats().raiseActiveFormat(4);
         RecordingSink consumer = connectSalesConsumer();
         node.publishEvents("support", 3);
+        node.simulation.runFor(2 * TestGateway.SECOND_MICROS);
         consumer.disconnect();
         node.simulation.runFor(10 * TestGateway.SECOND_MICROS);
-        node.acknowledge(new Acknowledgment.ThroughOffset(consumer.consumerEpoch, 6));
+        node.acknowledge(new Acknowledgment.ThroughOffset(consumer.consumerEpoch, 6, consumer.unmatchedEventCount));
 
         assertLowestAcceptedOffset(6, 3);
     }

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param lagEvents the feed's end offset minus the cursor
  * @param lagMicros the approximate age of the first event after the cursor, or 0 if there is none
  * @param expired whether retention has removed an event after the cursor of any partition
+ * @param shared whether it has or had several partitions, so that its instances wait for each other
  * @param definitionOffset the events up to it were acknowledged under an earlier filter or partitioning
  * @param partitions empty unless this is the view of several partitions
  */
@@ -32,6 +33,7 @@ public record Subscription(
         long lagMicros,
         boolean expired,
         Partitioning partitioning,
+        boolean shared,
         long definitionOffset,
         @Nullable PendingChange pendingChange,
         Holder holder,

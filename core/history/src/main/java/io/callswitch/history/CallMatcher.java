@@ -75,13 +75,13 @@ final class CallMatcher {
         return output.toByteArray();
     }
 
-    /** Applies the values of an {@link #encodeState encoded state}, and returns whether the call has all values of the query. */
-    boolean matchStateValues(byte[] state) {
+    /** Applies the values of an {@link #encodeState encoded state}, and returns how many of those of the query it has. */
+    int matchStateValues(byte[] state) {
         visitValues(state, 0);
-        return missingValues.isEmpty();
+        return query.values().size() - missingValues.size();
     }
 
-    /** Summarizes a live call that has no retained event from its {@link #encodeState encoded state}. */
+    /** Starts the summary of a truncated call from its {@link #encodeState encoded state}. */
     void applyState(byte[] state) {
         visitValues(state, 0);
         summary.applyState(

@@ -25,7 +25,7 @@ final class CandidateScan {
     private final CallPosition cursor;
     private final int maxCallCount;
 
-    /** Up to {@code maxCallCount} candidates and the next cursor. Only a live call with no retained event has a value. */
+    /** Up to {@code maxCallCount} candidates and the next cursor. Only a truncated call has a value. */
     private final NavigableMap<CallPosition, Optional<IndexedLiveCalls.Call>> selected = new TreeMap<>();
 
     /** The highest start offset that is not visited. */
@@ -50,15 +50,18 @@ final class CandidateScan {
     Outcome runStep(HistoryIndex index, boolean overdue) {
         List<IndexRun> runs = index.listRuns();
         startOffset = Math.min(startOffset, index.getLastOffset());
-        scanRuns(runs, index.getFloorOffset());
+        scanRuns(runs, index.getLiveCalls(), index.getFloorOffset());
         CallPosition unvisited = startOffset == 0 ? null : findMaxUnvisitedPosition(runs);
         if (unvisited != null && !(overdue && unvisited.timeMicros() < cursor.timeMicros())) {
             return Pending.NEEDS_STEP;
         }
         if (!query.hasTimeRange()) {
-            index.getLiveCalls().listExpiredCalls(index.getFloorOffset()).forEach(this::visitExpiredCall);
-            // A call that the index lacks has the time 0.
-            if (!index.getLiveCalls().isComplete() && unvisited == null && getMinTimeMicros() <= 0) {
+            index.getLiveCalls()
+                    .collectTruncatedCalls(index.getFloorOffset())
+                    .forEach(call -> visitTruncatedCall(call, index.getFloorOffset()));
+            // A call that the index lacks needs its position before the first page, or its next event would put it
+            // above the cursor.
+            if (!index.getLiveCalls().isComplete()) {
                 return requestSnapshot(index);
             }
         }
@@ -66,7 +69,7 @@ final class CandidateScan {
     }
 
     /** Intersects the conditions of the query: each lowers the start offset to its next match, until all agree. */
-    private void scanRuns(List<IndexRun> runs, long floorOffset) {
+    private void scanRuns(List<IndexRun> runs, IndexedLiveCalls liveCalls, long floorOffset) {
         List<LongUnaryOperator> conditions = createConditions(runs);
         for (int step = 0; step < MAX_STEPS && startOffset > 0; step++) {
             long previousOffset = startOffset;
@@ -76,6 +79,7 @@ final class CandidateScan {
             if (startOffset == previousOffset) {
                 var position = new CallPosition(findStartMicros(runs), startOffset);
                 if (isSelectable(position)
+                        && !liveCalls.isKeyed(startOffset)
                         && (startOffset > floorOffset
                                 || !listEvents(runs, startOffset, floorOffset).isEmpty())) {
                     selectCall(position, null);
@@ -85,12 +89,23 @@ final class CandidateScan {
         }
     }
 
-    private void visitExpiredCall(IndexedLiveCalls.Call call) {
+    private void visitTruncatedCall(IndexedLiveCalls.Call call, long floorOffset) {
         CallPosition position = call.getPosition();
-        if (isSelectable(position)
-                && (call.state == null || new CallMatcher(query, position).matchStateValues(call.state))) {
+        if (isSelectable(position) && (selected.containsKey(position) || mayMatch(call, floorOffset))) {
             selectCall(position, call);
         }
+    }
+
+    /** {@link #scanRuns} finds a call whose events have all values of the query, unless it is keyed. */
+    private boolean mayMatch(IndexedLiveCalls.Call call, long floorOffset) {
+        byte[] state = call.findState(floorOffset);
+        boolean hasEvents = call.lastOffset > floorOffset;
+        if (state == null || query.values().isEmpty() || (hasEvents && call.isKeyed())) {
+            return true;
+        }
+        return state.length > 0
+                && new CallMatcher(query, call.getPosition()).matchStateValues(state)
+                        >= (hasEvents ? 1 : query.values().size());
     }
 
     private boolean isFull() {
@@ -101,8 +116,8 @@ final class CandidateScan {
         return position.compareTo(cursor) <= 0 && (!isFull() || position.compareTo(selected.firstKey()) >= 0);
     }
 
-    private void selectCall(CallPosition position, IndexedLiveCalls.@Nullable Call expiredCall) {
-        selected.put(position, Optional.ofNullable(expiredCall));
+    private void selectCall(CallPosition position, IndexedLiveCalls.@Nullable Call truncatedCall) {
+        selected.put(position, Optional.ofNullable(truncatedCall));
         if (selected.size() > maxCallCount + 1) {
             selected.pollFirstEntry();
         }
@@ -138,16 +153,19 @@ final class CandidateScan {
                 return new Candidates(calls, position);
             }
             var matcher = new CallMatcher(query, position);
-            LongList eventOffsets = LongList.of();
+            long callStartOffset = position.startOffset();
             if (entry.getValue().isPresent()) {
-                byte[] state = entry.getValue().get().state;
+                byte[] state = entry.getValue().get().findState(index.getFloorOffset());
                 if (state == null) {
                     return requestSnapshot(index);
                 }
-                matcher.applyState(state);
-            } else {
-                eventOffsets = listEvents(runs, position.startOffset(), index.getFloorOffset());
+                if (state.length > 0) {
+                    matcher.applyState(state);
+                }
+                callStartOffset = Math.abs(entry.getValue().get().signedStartOffset);
             }
+            LongList eventOffsets =
+                    callStartOffset == 0 ? LongList.of() : listEvents(runs, callStartOffset, index.getFloorOffset());
             calls.add(new Candidates.Call(matcher, eventOffsets));
             eventCount += eventOffsets.size();
         }

@@ -60,11 +60,15 @@ final class EventIndexer {
         long callKey = scanner.readCallKey();
         IndexedLiveCalls.Call call = closes ? liveCalls.removeCall(callKey) : liveCalls.findCall(callKey);
         if (call == null || !canEncode(call)) {
+            IndexedLiveCalls.Call previous = call;
             call = new IndexedLiveCalls.Call(
                     callKey,
                     creates ? run.getLastOffset() : -run.getLastOffset(),
                     Math.clamp(scanner.getTimeMicros(), 0, IndexRun.MAX_START_MICROS),
                     /* lastOffset= */ 0);
+            if (previous != null && previous.signedStartOffset == 0) {
+                liveCalls.keepPosition(previous, call);
+            }
             if (!closes) {
                 liveCalls.putCall(call);
             }
@@ -101,7 +105,6 @@ final class EventIndexer {
         if (call.lastOffset < run.firstOffset) {
             run.addTimePostings(Math.abs(call.signedStartOffset), call.startMicros);
         }
-        call.lastOffset = run.getLastOffset();
-        call.state = null;
+        call.recordEvent(run.getLastOffset());
     }
 }

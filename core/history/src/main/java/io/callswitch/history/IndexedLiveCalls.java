@@ -9,15 +9,21 @@ import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The calls that are live at the end of the index. A snapshot supplies the state of those whose indexed events have all expired. */
+/** The calls that are live at the end of the index. A snapshot supplies the state of the <em>truncated</em> ones, whose creation is not retained. */
 final class IndexedLiveCalls {
+    /** The state of a call that a snapshot did not have. */
+    static final byte[] NO_STATE = {};
+
     private static final int VALUES_PER_CALL = 4;
     private static final int MAX_CLOSED_KEYS = 1 << 20;
 
     private final Long2ObjectOpenHashMap<Call> callsByKey = new Long2ObjectOpenHashMap<>();
 
+    /** The calls, live or not, that had a position before their first indexed event. A page's cursor may rely on that one, so they keep it. */
+    private final Long2ObjectOpenHashMap<Call> keyedCallsByStartOffset = new Long2ObjectOpenHashMap<>();
     /** False while calls from before the first indexed event may be missing. */
     private boolean complete;
 
@@ -35,18 +41,37 @@ final class IndexedLiveCalls {
         final long startMicros;
         long lastOffset;
 
-        /** From {@link CallMatcher#encodeState}. Null unless a snapshot has supplied it since the last indexed event. */
-        byte @Nullable [] state;
+        /** From {@link CallMatcher#encodeState}, or null until a snapshot supplies it. */
+        private byte @Nullable [] state;
+        /** At most the offset of the first indexed event that {@code state} lacks. */
+        private long staleOffset = Long.MAX_VALUE;
+
+        private boolean keyed;
 
         Call(long key, long signedStartOffset, long startMicros, long lastOffset) {
             this.key = key;
             this.signedStartOffset = signedStartOffset;
             this.startMicros = startMicros;
             this.lastOffset = lastOffset;
+            keyed = signedStartOffset == 0;
+        }
+
+        void recordEvent(long offset) {
+            lastOffset = offset;
+            staleOffset = Math.min(staleOffset, offset);
+        }
+
+        /** Returns the state, unless an event that it lacks has expired. */
+        byte @Nullable [] findState(long floorOffset) {
+            return staleOffset > floorOffset ? state : null;
+        }
+
+        boolean isKeyed() {
+            return keyed;
         }
 
         CallPosition getPosition() {
-            return new CallPosition(startMicros, signedStartOffset == 0 ? ~key : Math.abs(signedStartOffset));
+            return keyed ? new CallPosition(0, ~key) : new CallPosition(startMicros, Math.abs(signedStartOffset));
         }
     }
 
@@ -71,12 +96,28 @@ final class IndexedLiveCalls {
         return callsByKey.remove(key);
     }
 
-    /** Returns the calls that have no indexed event after {@code floorOffset}. */
-    List<Call> listExpiredCalls(long floorOffset) {
+    /** Gives {@code successor}, which has the first indexed event of the call, the position and the state that {@code call} had without one. */
+    void keepPosition(Call call, Call successor) {
+        successor.keyed = true;
+        successor.state = call.state;
+        keyedCallsByStartOffset.put(Math.abs(successor.signedStartOffset), successor);
+    }
+
+    boolean isKeyed(long startOffset) {
+        return keyedCallsByStartOffset.containsKey(startOffset);
+    }
+
+    /** Returns the truncated calls, and the closed ones that keep their position. */
+    List<Call> collectTruncatedCalls(long floorOffset) {
+        keyedCallsByStartOffset
+                .values()
+                .removeIf(call -> call.lastOffset <= floorOffset && !callsByKey.containsKey(call.key));
         return floorOffset == 0
                 ? List.of()
-                : callsByKey.values().stream()
-                        .filter(call -> call.lastOffset <= floorOffset)
+                : Stream.concat(
+                                callsByKey.values().stream().filter(call -> call.signedStartOffset <= floorOffset),
+                                keyedCallsByStartOffset.values().stream()
+                                        .filter(call -> !callsByKey.containsKey(call.key)))
                         .toList();
     }
 
@@ -107,11 +148,13 @@ final class IndexedLiveCalls {
             complete = true;
             closedKeys = null;
         }
-        for (Call call : listExpiredCalls(Math.min(floorOffset, offset))) {
-            if (!snapshot.containsKey(call.key)) {
+        for (Call call : collectTruncatedCalls(floorOffset)) {
+            LiveCall live = snapshot.get(call.key);
+            if (live == null && call.lastOffset <= Math.min(floorOffset, offset)) {
                 callsByKey.remove(call.key);
-            } else if (call.state == null) {
-                call.state = CallMatcher.encodeState(snapshot.get(call.key).decodeState());
+            } else if (call.findState(floorOffset) == null) {
+                call.state = live == null ? NO_STATE : CallMatcher.encodeState(live.decodeState());
+                call.staleOffset = call.lastOffset > offset ? offset + 1 : Long.MAX_VALUE;
             }
         }
     }

@@ -59,6 +59,25 @@ class ParallelConsumerTest extends ScriptedCluster {
     }
 
     @Test
+    void acknowledgesTheUnmatchedEventsOfSuccessiveConnections() throws Exception {
+        EventConsumer consumer = builder.start(this::handleEvent);
+        Exchange stream = first.takeRequest().startStream(7, 10);
+        assertThat(stream.request().headers().get("Callswitch-Sharing")).isEqualTo("auto");
+        stream.sendMessages("{\"type\":\"heartbeat\",\"scanned_offset\":20,\"unmatched_event_count\":5}");
+        waitUntil(() -> consumer.getProcessedOffset() == 20);
+        stream.disconnect();
+        takeStreamRequest()
+                .startStream(8, 20)
+                .sendMessages("{\"type\":\"heartbeat\",\"scanned_offset\":30,\"unmatched_event_count\":10}");
+        waitUntil(() -> consumer.getProcessedOffset() == 30);
+
+        var completion = consumer.stop();
+
+        assertThat(confirmAck().path("unmatched_event_count").asLong()).isEqualTo(15);
+        assertThat(completion.join()).isEqualTo(30);
+    }
+
+    @Test
     void delaysOnlyAListedCallAndKeepsItsOffsetsUnprocessed() throws Exception {
         EventConsumer consumer = builder.partition(1).start(this::handleEvent);
         Exchange stream = first.takeRequest().startStream(7, 1);

@@ -44,6 +44,7 @@ public final class EventStream {
     private boolean closedByConsumer = true;
     private long consumerEpoch;
     private boolean socketCheckScheduled;
+    private boolean reportsUnmatchedEvents;
     private boolean wasLive;
     private boolean behindSocket;
     private @Nullable Runnable releaseFilter;
@@ -196,8 +197,15 @@ public final class EventStream {
         }
     }
 
-    /** Must precede {@link #start} and the first {@link #submitUpdate}. */
-    void assignPartition(Subscription connected, OptionalLong windowBytes) {
+    /**
+     * Must precede {@link #start} and the first {@link #submitUpdate}. Until format 4 is active, the consumer may reach a gateway of 0.3.0,
+     * which would never free a delayed call, and would refuse an acknowledgment that repeats a heartbeat's count.
+     */
+    void assignPartition(Subscription connected, boolean clientBarriers, boolean hasFormat4) {
+        OptionalLong windowBytes = clientBarriers
+                ? OptionalLong.of(hasFormat4 ? loop.getContext().settings().getBarrierWindowBytes() : 0)
+                : OptionalLong.empty();
+        reportsUnmatchedEvents = hasFormat4;
         partition = Partition.of(connected);
         gate = connected.partitioning().hasBarriers() ? new PartitionGate(this, sink, connected, windowBytes) : null;
     }
@@ -242,7 +250,7 @@ public final class EventStream {
             sink.closeWithProblem(problem);
         } else {
             // The consumer resumes from here, so the next gateway need not scan what this one filtered out.
-            sink.sendHeartbeat(getScannedOffset());
+            sendScannedOffset();
             sink.closeWithProblem(problem);
         }
         close();
@@ -350,12 +358,17 @@ public final class EventStream {
         }
     }
 
+    private void sendScannedOffset() {
+        long offset = getScannedOffset();
+        getUnmatchedRanges().recordAnnouncement();
+        sink.sendHeartbeat(offset, reportsUnmatchedEvents ? getUnmatchedRanges().countUnmatchedEvents(offset) : 0);
+    }
+
     private void sendHeartbeat() {
         if (sink.isWritable() && isStandby()) {
             sink.sendStandby();
         } else if (sink.isWritable()) {
-            getUnmatchedRanges().recordAnnouncement();
-            sink.sendHeartbeat(getScannedOffset());
+            sendScannedOffset();
         }
         advanceCursorIfPaused();
     }

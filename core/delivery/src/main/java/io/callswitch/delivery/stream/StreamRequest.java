@@ -43,8 +43,14 @@ public record StreamRequest(Source source, OptionalLong afterOffset, long heartb
      * The stream of a subscription's partition.
      *
      * @param clientBarriers whether the consumer can delay the calls that wait for another partition, so that the stream need not
+     * @param sharesIfAsked whether the consumer connects again as a standby of each partition if it is refused for naming none
      */
-    public record Durable(SubscriptionKey key, ConsumerIdentity consumer, boolean clientBarriers) implements Source {
+    public record Durable(SubscriptionKey key, ConsumerIdentity consumer, boolean clientBarriers, boolean sharesIfAsked)
+            implements Source {
+        public Durable(SubscriptionKey key, ConsumerIdentity consumer, boolean clientBarriers) {
+            this(key, consumer, clientBarriers, /* sharesIfAsked= */ false);
+        }
+
         public Durable(SubscriptionKey key, ConsumerIdentity consumer) {
             this(key, consumer, /* clientBarriers= */ false);
         }

@@ -55,6 +55,11 @@ public interface StreamSink {
     /** Reports that every matching event up to {@code scannedOffset} was sent or acknowledged. */
     void sendHeartbeat(long scannedOffset);
 
+    /** Also reports that the last {@code unmatchedEventCount} events through {@code scannedOffset} do not match. */
+    default void sendHeartbeat(long scannedOffset, long unmatchedEventCount) {
+        sendHeartbeat(scannedOffset);
+    }
+
     /** Returns whether the consumer may reach another gateway if this one, at {@code gatewayUrl}, closes its stream. The core thread calls it. */
     default boolean isMovable(String gatewayUrl) {
         return true;

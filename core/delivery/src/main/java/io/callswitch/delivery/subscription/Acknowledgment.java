@@ -6,8 +6,12 @@ import java.util.Map;
 public sealed interface Acknowledgment {
     long consumerEpoch();
 
-    /** Every event up to {@code offset}. */
-    record ThroughOffset(long consumerEpoch, long offset) implements Acknowledgment {}
+    /** Every event up to {@code offset}. Heartbeats have told the consumer that the last {@code unmatchedEventCount} of them do not match. */
+    record ThroughOffset(long consumerEpoch, long offset, long unmatchedEventCount) implements Acknowledgment {
+        public ThroughOffset(long consumerEpoch, long offset) {
+            this(consumerEpoch, offset, 0);
+        }
+    }
 
     /** The events of each call in {@code sequences}, up to its sequence. */
     record OfCalls(long consumerEpoch, Map<String, Long> sequences) implements Acknowledgment {}

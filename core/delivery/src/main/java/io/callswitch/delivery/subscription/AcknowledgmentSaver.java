@@ -8,7 +8,7 @@ import io.callswitch.delivery.filter.EventMatcher;
 import io.callswitch.delivery.filter.FilterKeys;
 import io.callswitch.delivery.filter.Filters;
 import io.callswitch.delivery.partition.Partition;
-import io.callswitch.delivery.stream.StreamOpener;
+import io.callswitch.delivery.stream.StreamRefusals;
 import io.callswitch.feed.Feed;
 import io.callswitch.feed.Subscription;
 import io.callswitch.feed.SubscriptionKey;
@@ -63,16 +63,22 @@ final class AcknowledgmentSaver {
         sentByConsumer |= !(acknowledgment instanceof Acknowledgment.CursorCheck);
         switch (acknowledgment) {
             case Acknowledgment.CursorCheck _ -> {}
-            case Acknowledgment.ThroughOffset through -> requestedOffsets.add(through.offset());
+            case Acknowledgment.ThroughOffset through -> {
+                requestedOffsets.add(through.offset());
+                if (through.offset() >= maxRequestedOffset) {
+                    maxRequestedOffset = through.offset();
+                    unmatchedEventCount = through.unmatchedEventCount();
+                }
+            }
             case Acknowledgment.OfCalls calls ->
                 calls.sequences().forEach((callId, sequence) -> sequences.merge(callId, sequence, Math::max));
         }
     }
 
     void start(UnmatchedRangeTable unmatchedRanges) {
-        maxRequestedOffset = requestedOffsets.longStream().max().orElse(0);
+
         unmatchedRanges.countUnmatchedEvents(consumerEpoch, maxRequestedOffset, feedClient.loop(), eventCount -> {
-            unmatchedEventCount = eventCount;
+            unmatchedEventCount = Math.max(unmatchedEventCount, eventCount);
             feedClient.<Subscription>callFeed(
                     this::saveOrRead,
                     sequences.isEmpty() ? this::advanceCursor : this::findOffsets,
@@ -88,7 +94,7 @@ final class AcknowledgmentSaver {
                 continue;
             }
             if (feed.isOffsetLost(offset)) {
-                onFinished.accept(new Result.Failure<>(StreamOpener.createLostOffsetProblem(offset)));
+                onFinished.accept(new Result.Failure<>(StreamRefusals.createLostOffsetProblem(offset)));
                 return;
             }
             throughOffset = Math.max(throughOffset, feed.translateOffset(offset));

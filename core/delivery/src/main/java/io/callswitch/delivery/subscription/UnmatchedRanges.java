@@ -58,7 +58,7 @@ public final class UnmatchedRanges {
     }
 
     /** Returns the number of consecutive events through {@code offset} that are known not to match. */
-    long countUnmatchedEvents(long offset) {
+    public long countUnmatchedEvents(long offset) {
         var range = new Range(lastMatchOffset, scannedOffset.getAsLong());
         for (var earlier = announcedRanges.descendingIterator(); offset < range.afterOffset() && earlier.hasNext(); ) {
             range = earlier.next();

@@ -97,7 +97,7 @@ final class Definitions {
         // With instance_id, the consumer of a single partition learns that there are now several, and not that it is
         // superseded.
         var changed = change.getPartitionCount() == 1
-                ? outer.getPartitions(0).toBuilder()
+                ? outer.getPartitions(0).toBuilder().setHadPartitions(previous.size() > 1 || current.getHadPartitions())
                 : outer.setName(current.getName())
                         .setAckedOffset(current.getAckedOffset())
                         .setInstanceId(current.getInstanceId());

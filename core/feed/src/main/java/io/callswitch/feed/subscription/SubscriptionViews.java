@@ -39,6 +39,7 @@ public record SubscriptionViews(long floorOffset, long endOffset, LongUnaryOpera
                 cursor == endOffset ? 0 : ageMicros.applyAsLong(cursor + 1),
                 state.getAckedOffset() < floorOffset,
                 Partitions.getPartitioning(state),
+                state.getPartitionsCount() > 0 || state.getHadPartitions(),
                 described.getDefinitionOffset(),
                 state.hasPendingChange() ? state.getPendingChange() : null,
                 new Subscription.Holder(

@@ -210,7 +210,7 @@ final class Acknowledger {
                         stream.getConsumerEpoch(), offset, ackedOffset, requestedOffset, System.nanoTime())) {
             return;
         }
-        if (stream.trySendMessage(createAck("offset", offset))) {
+        if (stream.trySendMessage(createOffsetAck(offset))) {
             ackPacer.recordSend(stream.getConsumerEpoch(), offset, System.nanoTime());
         } else {
             postProgress();
@@ -265,7 +265,7 @@ final class Acknowledger {
 
     private CompletableFuture<Void> postFinishedOffset() {
         long offset = Math.max(0, owner.getFinishedOffset());
-        return postAck(createAck("offset", offset), offset);
+        return postAck(createOffsetAck(offset), offset);
     }
 
     /** Completes once {@code ack} is saved, after which the cursor is at least {@code offset}. */
@@ -319,6 +319,15 @@ final class Acknowledger {
             LOGGER.debug(
                     "Acknowledging offset {} of {} failed: {}", offset, options.subscriptionName(), error.getMessage());
         }
+    }
+
+    private Map<String, Object> createOffsetAck(long offset) {
+        Map<String, Object> ack = createAck("offset", offset);
+        long unmatchedCount = stream.getUnmatchedRange().countEventsThrough(offset);
+        if (unmatchedCount > 0) {
+            ack.put("unmatched_event_count", unmatchedCount);
+        }
+        return ack;
     }
 
     private Map<String, Object> createAck(String field, Object value) {

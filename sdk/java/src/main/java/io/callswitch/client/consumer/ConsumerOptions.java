@@ -30,4 +30,12 @@ record ConsumerOptions(
         boolean manualAck,
         @Nullable URI preferredGateway,
         boolean movable,
-        ConsumerListener listener) {}
+        ConsumerListener listener) {
+    /** Returns whether the consumer names neither a partition nor a position, which would differ between partitions. */
+    boolean canSharePartitions() {
+        return subscriptionName != null
+                && partition == Assignment.NO_PARTITION
+                && afterOffset == EventConsumer.UNKNOWN_OFFSET
+                && afterTime == null;
+    }
+}

@@ -31,6 +31,9 @@ public final class Consumers {
     /** A site whose links flap must not get its streams back in each interval in which it is connected. */
     private static final int SITE_CHECKS_PER_RETURN = 5;
 
+    /** The first check opens a connection, which waits behind a storm of streams. Its delay says nothing about those that are open. */
+    private static final int FIRST_ANSWER_CHECK_COUNT = 10;
+
     private final EventLoopGroup loops;
     private final Requests requests;
     private final EndpointGroup gateways;
@@ -76,7 +79,7 @@ public final class Consumers {
         if (!monitoring && gateways.endpoints().size() > 1) {
             monitoring = true;
             gateways.endpoints().forEach(gateway -> scheduleLivenessCheck(gateway, System.nanoTime()));
-            gateways.endpoints().forEach(this::scheduleDelayCheck);
+            gateways.endpoints().forEach(gateway -> scheduleDelayCheck(gateway, FIRST_ANSWER_CHECK_COUNT));
             scheduleSiteCheck(policy.hedgeDelay());
         }
         return consumer;
@@ -124,27 +127,30 @@ public final class Consumers {
         });
     }
 
-    private void scheduleDelayCheck(Endpoint gateway) {
+    private void scheduleDelayCheck(Endpoint gateway, int toleratedTimeoutCount) {
         if (!closed) {
             requests.getEventLoop()
-                    .schedule(() -> checkDelay(gateway), policy.hedgeDelay().toNanos(), TimeUnit.NANOSECONDS);
+                    .schedule(
+                            () -> checkDelay(gateway, toleratedTimeoutCount),
+                            policy.hedgeDelay().toNanos(),
+                            TimeUnit.NANOSECONDS);
         }
     }
 
     /** A congested link delays or loses the message with which a degraded gateway closes a stream, while old events still arrive. */
-    private void checkDelay(Endpoint gateway) {
+    private void checkDelay(Endpoint gateway, int toleratedTimeoutCount) {
         if (!isInUse(gateway)) {
-            scheduleDelayCheck(gateway);
+            scheduleDelayCheck(gateway, FIRST_ANSWER_CHECK_COUNT);
             return;
         }
         requests.fetchOnce(
                 gateway, "/healthz", policy.hedgeDelay().multipliedBy(3).dividedBy(2), body -> {
                     if (body.path("degraded").asBoolean(false)) {
                         leaveIfOthersAreFast(gateway, policy.hedgeDelay());
-                    } else if (body.isMissingNode()) {
+                    } else if (body.isMissingNode() && toleratedTimeoutCount == 0) {
                         leaveIfOthersAreFast(gateway, policy.hedgeDelay().dividedBy(4));
                     }
-                    scheduleDelayCheck(gateway);
+                    scheduleDelayCheck(gateway, body.isMissingNode() ? Math.max(0, toleratedTimeoutCount - 1) : 0);
                 });
     }
 

@@ -166,9 +166,11 @@ public final class EventConsumer implements AutoCloseable {
                             && StreamConsumer.unwrapFailure(error) instanceof CallswitchException cause
                             && cause.isRetryable()) {
                         var unusedReadiness = startStream(assignment).thenAccept(readiness::complete);
-                    } else if (error != null || subscription.getPartitionCount() == 1) {
+                    } else if (error != null
+                            || (subscription.getPartitionCount() == 1
+                                    && !(subscription.isShared() && options.canSharePartitions()))) {
                         stopStreams(error != null ? StreamConsumer.unwrapFailure(error) : refusal);
-                    } else if (options.afterOffset() != UNKNOWN_OFFSET || options.afterTime() != null) {
+                    } else if (!options.canSharePartitions()) {
                         stopStreams(
                                 new IllegalStateException(
                                         "Subscription " + subscription.getName()

@@ -7,12 +7,9 @@ import io.callswitch.client.model.Json;
 import io.callswitch.client.transport.Endpoint;
 import io.callswitch.client.transport.EndpointGroup;
 import io.callswitch.client.transport.MessageConnection;
-import io.callswitch.client.transport.Paths;
 import io.callswitch.client.transport.Requests;
-import io.callswitch.client.transport.ServerSentEventConnection;
 import io.callswitch.client.transport.WebSocketConnection;
 import io.netty.channel.EventLoop;
-import io.netty.handler.codec.http.QueryStringEncoder;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -43,6 +40,8 @@ final class ResumingStream implements MessageConnection.Listener {
     private final Sink sink;
     private final List<Event> borrowedEvents = new ArrayList<>();
 
+    private final StreamRequests streamRequests;
+    private final UnmatchedRange unmatchedRange = new UnmatchedRange();
     private final ReconnectPolicy policy;
     private final Assignment assignment;
     private final ConsumerListener listener;
@@ -113,6 +112,7 @@ final class ResumingStream implements MessageConnection.Listener {
         this.gateways = new EndpointGroup(gateways.endpoints(), () -> preferredIndex);
 
         this.policy = new ReconnectPolicy(gateways, failoverTimeout);
+        this.streamRequests = new StreamRequests(requests, gateways, options, assignment);
         this.options = options;
         this.assignment = assignment;
         this.listener = listener;
@@ -131,15 +131,7 @@ final class ResumingStream implements MessageConnection.Listener {
         attemptStartNanos = System.nanoTime();
         // Resuming after the received events lets the gateway translate or refuse their offsets after a recovery.
         connectionOffset = resumesAtCursor ? EventConsumer.UNKNOWN_OFFSET : receivedOffset;
-        connection = options.transport() == StreamTransport.SSE || !selected.supportsWebSocket()
-                ? new ServerSentEventConnection(requests.getConnector(), selected, formatPath(), this)
-                : new WebSocketConnection(requests.getConnector(), selected, formatPath(), this);
-        if (consumerEpoch > 0) {
-            connection.setRequestHeader("Callswitch-Resume-Epoch", Long.toString(consumerEpoch));
-        }
-        if (options.parallelism() > 1 && assignment.partition() != Assignment.NO_PARTITION) {
-            connection.setRequestHeader("Callswitch-Barriers", "client");
-        }
+        connection = streamRequests.createConnection(selected, connectionOffset, resumesAtCursor, consumerEpoch, this);
         connection.connect(loop);
         // A gateway sends nothing while it scans from a stored offset to the cursor.
         long timeoutMillis = policy.getReadyTimeoutMillis()
@@ -249,6 +241,10 @@ final class ResumingStream implements MessageConnection.Listener {
         return consumerEpoch;
     }
 
+    UnmatchedRange getUnmatchedRange() {
+        return unmatchedRange;
+    }
+
     /** Returns the offset through which every matching event was received. */
     long getReceivedOffset() {
         return receivedOffset;
@@ -343,6 +339,8 @@ final class ResumingStream implements MessageConnection.Listener {
             case "heartbeat" -> {
                 policy.recordDelivery();
                 long scannedOffset = message.path("scanned_offset").asLong(0);
+                unmatchedRange.addHeartbeat(
+                        scannedOffset, message.path("unmatched_event_count").asLong(0));
                 skipThrough(scannedOffset);
                 sink.onReadComplete();
                 if (sink.getHandledOffset() == receivedOffset && connectionOffset == receivedOffset) {
@@ -452,33 +450,6 @@ final class ResumingStream implements MessageConnection.Listener {
 
     private void failPermanently(String code, String detail) {
         onFailure(CallswitchException.createLocal(code, Outcome.REJECTED, detail, null));
-    }
-
-    private String formatPath() {
-        String name = options.subscriptionName();
-        String path = name == null ? "/v1/events" : Paths.formatResource("subscriptions", name) + "/events";
-        QueryStringEncoder query = Paths.createQuery(path, options.filter());
-        if (connectionOffset != EventConsumer.UNKNOWN_OFFSET) {
-            query.addParam("after_offset", Long.toString(connectionOffset));
-        } else if (options.afterTime() != null && !resumesAtCursor) {
-            query.addParam("after_time", options.afterTime().toString());
-        } else if (options.startsAtEarliest()) {
-            query.addParam("start", "earliest");
-        }
-        if (name != null) {
-            assignment.addQueryParameters(query, consumerEpoch > 0);
-        }
-        if (gateways.hasSingleUrl()) {
-            query.addParam("heartbeat_ms", Long.toString(ReconnectPolicy.SINGLE_URL_HEARTBEAT_MILLIS));
-        }
-        // With one URL, only the gateway can tell whether that is a load balancer's.
-        if (!options.movable() || !gateways.hasSingleUrl()) {
-            query.addParam("movable", Boolean.toString(options.movable() && !gateways.isOnlyLocalNode(gateway)));
-        }
-        if (options.usesCompression()) {
-            query.addParam("compression", "zstd");
-        }
-        return query.toString();
     }
 
     private void setTimer(long delayMillis, Runnable task) {

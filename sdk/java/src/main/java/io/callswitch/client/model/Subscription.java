@@ -24,6 +24,11 @@ public record Subscription(JsonNode json) {
         return json.path("partitions").asInt(1);
     }
 
+    /** Returns whether the subscription has or had several partitions, so that its instances wait for each other. */
+    public boolean isShared() {
+        return json.path("shared").asBoolean(false);
+    }
+
     /** Returns whether a change of the filter or the partitions waits for the acknowledgment of earlier events. */
     public boolean hasPendingChange() {
         return json.has("pending_change");

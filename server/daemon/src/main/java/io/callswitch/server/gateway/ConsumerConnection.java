@@ -198,10 +198,17 @@ final class ConsumerConnection implements StreamSink, StreamListener {
 
     @Override
     public void sendHeartbeat(long scannedOffset) {
-        sendControl(
-                "heartbeat",
-                formatIdField(scannedOffset),
-                generator -> generator.writeNumberProperty("scanned_offset", scannedOffset));
+        sendHeartbeat(scannedOffset, 0);
+    }
+
+    @Override
+    public void sendHeartbeat(long scannedOffset, long unmatchedEventCount) {
+        sendControl("heartbeat", formatIdField(scannedOffset), generator -> {
+            generator.writeNumberProperty("scanned_offset", scannedOffset);
+            if (unmatchedEventCount > 0) {
+                generator.writeNumberProperty("unmatched_event_count", unmatchedEventCount);
+            }
+        });
     }
 
     @Override

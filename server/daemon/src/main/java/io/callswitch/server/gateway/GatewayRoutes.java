@@ -40,8 +40,10 @@ public final class GatewayRoutes {
     /** A header, because a gateway of release 0.2.0 refuses an unknown query parameter during a rolling upgrade. */
     private static final String RESUME_HEADER = "Callswitch-Resume-Epoch";
 
-    /** A header, which a gateway of release 0.3.0 ignores. It would refuse a query parameter. */
+    /** Headers, which a gateway of release 0.3.0 ignores. It would refuse a query parameter. */
     private static final String BARRIERS_HEADER = "Callswitch-Barriers";
+
+    private static final String SHARING_HEADER = "Callswitch-Sharing";
 
     private static final long MIN_HEARTBEAT_MILLIS = 100;
     private static final long MAX_HEARTBEAT_MILLIS = 60_000;
@@ -110,7 +112,8 @@ public final class GatewayRoutes {
                 new StreamRequest.Durable(
                         SubscriptionRoutes.parseKey(exchange).withPartition(partition),
                         consumer,
-                        parseClientBarriers(exchange)));
+                        parseClientBarriers(exchange),
+                        parseChoice(SHARING_HEADER, exchange.getHeader(SHARING_HEADER), "none", "auto")));
     }
 
     private static boolean parseClientBarriers(Exchange exchange) {

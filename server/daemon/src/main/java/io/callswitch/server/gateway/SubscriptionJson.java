@@ -26,7 +26,7 @@ final class SubscriptionJson {
     private static final int MAX_QUOTED_ID_LENGTH = 64;
     private static final List<String> CHANGE_FIELDS = List.of("filter", "partitions", "order");
     private static final List<String> ACKNOWLEDGMENT_FIELDS =
-            List.of("type", "partition", "consumer_epoch", "offset", "calls");
+            List.of("type", "partition", "consumer_epoch", "offset", "unmatched_event_count", "calls");
 
     private SubscriptionJson() {}
 
@@ -82,8 +82,15 @@ final class SubscriptionJson {
             throw Inputs.createInvalidRequest("An acknowledgment must have either \"offset\" or \"calls\".");
         }
         if (body.hasNonNull("offset")) {
-            return new Acknowledgment.ThroughOffset(
-                    consumerEpoch, Inputs.readNonNegativeInteger("offset", body.path("offset")));
+            long offset = Inputs.readNonNegativeInteger("offset", body.path("offset"));
+            long unmatchedCount = body.hasNonNull("unmatched_event_count")
+                    ? Inputs.readNonNegativeInteger("unmatched_event_count", body.path("unmatched_event_count"))
+                    : 0;
+            if (unmatchedCount > offset) {
+                throw Inputs.createInvalidRequest(
+                        "\"unmatched_event_count\" must be at most the \"offset\", %d.".formatted(offset));
+            }
+            return new Acknowledgment.ThroughOffset(consumerEpoch, offset, unmatchedCount);
         }
         if (!body.path("calls").isObject()) {
             throw Inputs.createInvalidRequest("\"calls\" must be an object that maps call ids to sequences.");
@@ -134,6 +141,9 @@ final class SubscriptionJson {
                     change.getFilter(),
                     new Partitioning(change.getPartitionCount(), !change.getCallOrder()));
             generator.writeEndObject();
+        }
+        if (subscription.shared()) {
+            generator.writeBooleanProperty("shared", true);
         }
         generator.writeBooleanProperty("expired", subscription.expired());
         writeProgress(generator, subscription);
