@@ -1,0 +1,10 @@
+# Release 0.4.0 on separate machines
+
+## Questions
+
+Sites, shard loops, rounds that follow the load and the one delivery path had run on one machine only. It has no network of 3 ms, no slow hosts and no room for 96 switch nodes.
+
+1. Does `three-sites` hold its limits on 24 switch nodes, with TLS and real delays? Where does its time go?
+2. What are the p50 and the server cores of `shift-change` on 24 switch nodes, against 0.3.0, and with which round interval?
+3. What saturates first at `shift-change --scale 10` on 96 switch nodes? How long is the stall when a switch node or the feed's leader is killed?
+4. Does `outsourcer` run at all, with 70,000 streams and 3,000 applications?
