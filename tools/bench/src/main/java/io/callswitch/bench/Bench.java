@@ -1,6 +1,7 @@
 package io.callswitch.bench;
 
 import io.callswitch.bench.cluster.TargetCluster;
+import io.callswitch.bench.cluster.TargetSites;
 import io.callswitch.bench.report.BenchResult;
 import io.callswitch.bench.workload.Fault;
 import io.callswitch.bench.workload.Workload;
@@ -12,6 +13,7 @@ import io.callswitch.launcher.ClusterFile;
 import io.callswitch.launcher.LaunchException;
 import io.callswitch.launcher.LocalCluster;
 import io.callswitch.launcher.NodePlan;
+import io.callswitch.launcher.SiteNetwork;
 import io.callswitch.transport.disk.FileOperations;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -21,7 +23,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ForkJoinPool;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** The entry point of the checked load generator. */
@@ -71,12 +72,20 @@ public final class Bench {
         }
         NodeSelectors.fromNodes(clusterFile.nodes(), ClusterFile.Node::id, ClusterFile.Node::roles)
                 .checkFaults(options.workload(), faults);
+        if (options.partition().delaysClients()) {
+            try (var network = new SiteNetwork(workload.createSiteLayout(options.scale()))) {
+                return runOnCluster(
+                        clusterFile,
+                        null,
+                        (site, sitesByNodeId) -> network.connectClients(site, clusterFile, sitesByNodeId));
+            }
+        }
         // Only a cluster of the up command has relays, and so a file for each site.
         var directory = new ClusterDirectory(file.resolveSibling(""));
         return runOnCluster(
                 clusterFile,
                 null,
-                site -> Files.exists(directory.getSiteClusterFile(site))
+                (site, _) -> Files.exists(directory.getSiteClusterFile(site))
                         ? ClusterFile.read(directory.getSiteClusterFile(site))
                         : clusterFile);
     }
@@ -94,16 +103,16 @@ public final class Bench {
                 workload.createSiteLayout(options.scale()),
                 listener)) {
             LocalCluster local = run.getCluster();
-            BenchResult result = runOnCluster(local.getClusterFile(), local, local::getClusterFile);
+            BenchResult result = runOnCluster(local.getClusterFile(), local, (site, _) -> local.getClusterFile(site));
             run.setPassed(result.passed());
             return result;
         }
     }
 
     private BenchResult runOnCluster(
-            ClusterFile clusterFile, @Nullable LocalCluster local, Function<String, ClusterFile> clusterFileOfSite) {
+            ClusterFile clusterFile, @Nullable LocalCluster local, TargetSites.ClientAddresses addresses) {
         Path historyFile = options.historyFile();
-        try (var cluster = new TargetCluster(clusterFile, local, workload.listSiteNames(), clusterFileOfSite);
+        try (var cluster = new TargetCluster(clusterFile, local, workload.listSiteNames(), addresses);
                 OutputStream history = historyFile == null
                         ? null
                         : FileOperations.callUnchecked(

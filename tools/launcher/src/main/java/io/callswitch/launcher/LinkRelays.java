@@ -51,8 +51,10 @@ final class LinkRelays implements AutoCloseable {
                         route.scheduler, socket -> route.connections.add(new RelayedConnection(route, socket)))
                 .option(ChannelOption.SO_RCVBUF, RelayedConnection.RECEIVE_BUFFER_BYTES)
                 .childOption(ChannelOption.AUTO_READ, false);
-        Channel listener = Sockets.bindListener(bootstrap, new HostPort(target.host(), 0));
-        return new HostPort(target.host(), ((InetSocketAddress) listener.localAddress()).getPort());
+        // A generated certificate names localhost beside its node's host.
+        String host = target.isLoopback() ? target.host() : "localhost";
+        Channel listener = Sockets.bindListener(bootstrap, new HostPort(host, 0));
+        return new HostPort(host, ((InetSocketAddress) listener.localAddress()).getPort());
     }
 
     /** Applies a change of the cuts to every connection. */

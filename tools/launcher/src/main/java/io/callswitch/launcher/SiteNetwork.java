@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -72,7 +73,13 @@ public final class SiteNetwork implements AutoCloseable {
         return path == null ? target : relays.openRelay(LinkRelays.NO_NODE, LinkRelays.NO_NODE, target, path);
     }
 
-    /** Does the same for a measurement of the relays, with the configured delay but none of the faults. */
+    /** Returns {@code cluster} with the addresses at which the clients and trunks of {@code site} reach its nodes. */
+    public ClusterFile connectClients(String site, ClusterFile cluster, Map<String, String> sitesByNodeId) {
+        return new DialAddresses(cluster, sitesByNodeId, new FaultTargets(Set.of(), Set.of(), Set.of()), this)
+                .openClientRelays(site);
+    }
+
+    /** Does the same as {@link #connectServers} for a measurement of the relays, with the configured delay but none of the faults. */
     public HostPort connectProbe(String dialerSite, String listenerSite, HostPort target) {
         var path = new SitePath(
                 createLink(dialerSite, listenerSite),

@@ -19,7 +19,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
@@ -38,15 +37,15 @@ public final class TargetCluster implements AutoCloseable {
 
     /** {@code localCluster} is null for a cluster whose processes this run does not control. */
     public TargetCluster(ClusterFile clusterFile, @Nullable LocalCluster localCluster) {
-        this(clusterFile, localCluster, List.of(), _ -> clusterFile);
+        this(clusterFile, localCluster, List.of(), (_, _) -> clusterFile);
     }
 
-    /** {@code clusterFileOfSite} returns the addresses for the clients of each of the workload's {@code siteNames}. */
+    /** {@code addresses} serves the clients of each of the workload's {@code siteNames}. */
     public TargetCluster(
             ClusterFile clusterFile,
             @Nullable LocalCluster localCluster,
             List<String> siteNames,
-            Function<String, ClusterFile> clusterFileOfSite) {
+            TargetSites.ClientAddresses addresses) {
         this.clusterFile = clusterFile;
         this.localCluster = localCluster;
         client = configureClient(scheduler, clusterFile).build();
@@ -62,7 +61,7 @@ public final class TargetCluster implements AutoCloseable {
         sites = siteNames.isEmpty()
                 ? new TargetSites(clusterFile)
                 : new TargetSites(
-                        siteNames, client.getAdministration().getCluster().join(), clusterFileOfSite);
+                        siteNames, client.getAdministration().getCluster().join(), addresses);
     }
 
     public TargetSites getSites() {

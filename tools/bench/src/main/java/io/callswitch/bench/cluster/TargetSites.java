@@ -7,7 +7,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.Function;
 import tools.jackson.databind.JsonNode;
 
 /** The workload's sites in the cluster under test: their nodes, and the addresses that their clients dial. */
@@ -23,26 +22,29 @@ public final class TargetSites {
         clusterFilesBySite.put(Site.UNNAMED, clusterFile);
     }
 
+    /** Supplies the addresses that the clients and trunks of one site dial. */
+    @FunctionalInterface
+    public interface ClientAddresses {
+        ClusterFile getClusterFile(String site, Map<String, String> sitesByNodeId);
+    }
+
     /** {@code status} is the response of {@code GET /v1/cluster}. */
-    TargetSites(List<String> names, JsonNode status, Function<String, ClusterFile> clusterFileOfSite) {
+    TargetSites(List<String> names, JsonNode status, ClientAddresses addresses) {
+        Map<String, String> sitesByNodeId = new LinkedHashMap<>();
+        status.path("nodes")
+                .forEach(node -> sitesByNodeId.put(
+                        node.path("id").asString(), node.path("site").asString("")));
         for (String name : names) {
-            List<String> nodeIds = status.path("nodes")
-                    .valueStream()
-                    .filter(node -> node.path("site").asString("").equals(name))
-                    .map(node -> node.path("id").asString())
+            List<String> nodeIds = sitesByNodeId.keySet().stream()
+                    .filter(nodeId -> name.equals(sitesByNodeId.get(nodeId)))
                     .toList();
             if (nodeIds.isEmpty()) {
                 throw new LaunchException("The workload has the site %s, but the cluster's nodes are in %s."
                         .formatted(
-                                name,
-                                status.path("nodes")
-                                        .valueStream()
-                                        .map(node -> node.path("site").asString(""))
-                                        .distinct()
-                                        .toList()));
+                                name, sitesByNodeId.values().stream().distinct().toList()));
             }
             nodeIdsBySite.put(name, nodeIds);
-            clusterFilesBySite.put(name, clusterFileOfSite.apply(name));
+            clusterFilesBySite.put(name, addresses.getClusterFile(name, sitesByNodeId));
         }
     }
 

@@ -39,7 +39,10 @@ final class ConsumerThreads implements AutoCloseable {
     ConsumerThreads(TargetCluster cluster, TrafficPlan plan, List<StreamSpecification> streams, int threadCount) {
         this.cluster = cluster;
         this.plan = plan;
-        addThread(plan.listOwnSites().getFirst());
+        addThread(
+                streams.isEmpty()
+                        ? plan.listOwnSites().getFirst()
+                        : streams.getFirst().site());
         int siteThreadCount = Math.max(1, threadCount / plan.listOwnSites().size());
         // Otherwise the unfiltered consumers of every partition would start at the same gateway.
         int firstPlacementIndex = (plan.partition().number() - 1)

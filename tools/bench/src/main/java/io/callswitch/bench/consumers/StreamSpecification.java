@@ -61,7 +61,7 @@ record StreamSpecification(
                             name,
                             partitionIndex,
                             shared,
-                            sites.get(index % sites.size()),
+                            selectSite(plan.partition(), index, sites),
                             entry.getKey(),
                             group,
                             filters.get(index),
@@ -96,6 +96,11 @@ record StreamSpecification(
                         .toArray(String[]::new)),
                 /* live= */ true,
                 /* canSupplyHistory= */ true);
+    }
+
+    /** Each process's consumers take the sites in turn, even if the number of processes is a multiple of that of the sites. */
+    private static String selectSite(Partition process, int consumerIndex, List<String> sites) {
+        return sites.get((consumerIndex / process.count() + consumerIndex % process.count()) % sites.size());
     }
 
     private static int[] selectAllOrNone(ConsumerGroup group, boolean all) {

@@ -11,8 +11,9 @@ import org.jspecify.annotations.Nullable;
  * The part of a workload that one of {@code count} generator processes runs.
  *
  * @param number from 1 to {@code count}
+ * @param delaysClients whether the process is outside the sites of a running cluster, and so runs the clients of all of them behind delayed links
  */
-public record Partition(int number, int count) {
+public record Partition(int number, int count, boolean delaysClients) {
     public static final Partition WHOLE = new Partition(1, 1);
 
     private static final String INTERACTION_PREFIX = "bp";
@@ -23,6 +24,15 @@ public record Partition(int number, int count) {
             throw new LaunchException(
                     "The partition number must be from 1 to the partition count " + count + ", but is " + number + ".");
         }
+    }
+
+    public Partition(int number, int count) {
+        this(number, count, /* delaysClients= */ false);
+    }
+
+    /** Returns whether this process has sessions and consumers in every site, and not in only one. */
+    boolean spansSites() {
+        return count == 1 || delaysClients;
     }
 
     /** Returns an interaction id that names this partition, and is about as long as one that the server assigns. */

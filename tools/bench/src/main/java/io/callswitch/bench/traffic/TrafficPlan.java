@@ -22,7 +22,7 @@ public record TrafficPlan(
         Workload workload, double scale, int switchCount, double durationSeconds, Partition partition) {
     public TrafficPlan {
         int siteCount = listClientSites(workload).size();
-        if (partition.count() > 1 && partition.count() % siteCount != 0) {
+        if (!partition.spansSites() && partition.count() % siteCount != 0) {
             throw new LaunchException(
                     "The workload has traffic in %d sites, so --partitions must be a multiple of that, but is %d."
                             .formatted(siteCount, partition.count()));
@@ -51,7 +51,7 @@ public record TrafficPlan(
     /** Returns the sites whose sessions and consumers this process runs. Partitions take the sites in turn. */
     public List<String> listOwnSites() {
         List<String> sites = listClientSites();
-        return partition.count() == 1 ? sites : List.of(sites.get((partition.number() - 1) % sites.size()));
+        return partition.spansSites() ? sites : List.of(sites.get((partition.number() - 1) % sites.size()));
     }
 
     /** Returns the fraction of all sessions that start in {@code site}. */
@@ -65,7 +65,9 @@ public record TrafficPlan(
 
     /** Returns the fraction of all sessions that this process starts in {@code site}. */
     double getOwnShare(String site) {
-        int processesPerSite = Math.max(1, partition.count() / listClientSites().size());
+        int processesPerSite = partition.spansSites()
+                ? partition.count()
+                : partition.count() / listClientSites().size();
         return listOwnSites().contains(site) ? getSiteShare(site) / processesPerSite : 0;
     }
 
@@ -77,7 +79,11 @@ public record TrafficPlan(
     /** Returns the fraction of all sessions that the process {@code number} starts. */
     double getPartitionShare(int number) {
         var other = new TrafficPlan(
-                workload, scale, switchCount, durationSeconds, new Partition(number, partition.count()));
+                workload,
+                scale,
+                switchCount,
+                durationSeconds,
+                new Partition(number, partition.count(), partition.delaysClients()));
         return other.listOwnSites().stream().mapToDouble(other::getOwnShare).sum();
     }
 

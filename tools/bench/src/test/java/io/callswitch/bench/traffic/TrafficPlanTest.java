@@ -45,6 +45,8 @@ class TrafficPlanTest {
         assertThat(whole.listOwnSites()).map(whole::getOwnShare).containsExactly(0.5, 0.3, 0.2);
         assertThat(fifthOfSix.listOwnSites()).containsExactly("central");
         assertThat(whole.listOwnSites()).map(fifthOfSix::getOwnShare).containsExactly(0.0, 0.15, 0.0);
+        var outsideSites = new TrafficPlan(workload, 1, 9, 60, new Partition(3, 4, /* delaysClients= */ true));
+        assertThat(outsideSites.listOwnSites()).map(outsideSites::getOwnShare).containsExactly(0.125, 0.075, 0.05);
         assertThatThrownBy(() -> new TrafficPlan(workload, 1, 9, 60, new Partition(1, 4)))
                 .hasMessageContaining("traffic in 3 sites");
     }

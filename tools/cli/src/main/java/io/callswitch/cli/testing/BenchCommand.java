@@ -120,6 +120,12 @@ public final class BenchCommand implements Callable<Integer> {
     private int partitionNumber = 1;
 
     @Option(
+            names = "--delay-clients",
+            description =
+                    "Run the clients of all sites here, and delay their links to the other sites of --cluster by the workload's site_links.")
+    private boolean delaysClients;
+
+    @Option(
             names = "--start-at",
             paramLabel = "TIME",
             description = "When the traffic starts, such as 2027-01-08T09:00:00Z. Give all partitions the same time.")
@@ -158,7 +164,7 @@ public final class BenchCommand implements Callable<Integer> {
         if (workload == null) {
             throw new ParameterException(spec.commandLine(), "Missing required option: '--workload=NAME_OR_FILE'");
         }
-        var partition = new Partition(partitionNumber, partitionCount);
+        var partition = new Partition(partitionNumber, partitionCount, delaysClients);
         var options = new BenchOptions(
                 workload,
                 selectTarget(workload),
