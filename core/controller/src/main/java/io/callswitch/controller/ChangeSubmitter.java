@@ -13,6 +13,8 @@ import io.callswitch.replication.ReplicatedLog;
 import io.callswitch.replication.Replication;
 import io.callswitch.runtime.Environment;
 import java.util.ArrayDeque;
+import java.util.Iterator;
+import java.util.List;
 import java.util.Queue;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -21,9 +23,15 @@ import org.jspecify.annotations.Nullable;
 /**
  * Commits this node's changes one at a time, by compare-and-set on the state's version. A rejected request commits an
  * empty change, which proves that the rejection was not computed from a stale state.
+ *
+ * <p>Consecutive requests that only change tokens share one change. Each is computed from the state that the ones before it produce, so
+ * the effect is that of committing them in turn.
  */
 final class ChangeSubmitter {
     private static final int MAX_QUEUED_REQUESTS = 1_024;
+
+    /** Each request of a batch costs one pass over all tokens. */
+    private static final int MAX_BATCH_SIZE = 128;
 
     private final Environment environment;
     private final Replication replication;
@@ -84,13 +92,14 @@ final class ChangeSubmitter {
 
     void onTick(long nowMicros) {
         while (!requests.isEmpty() && nowMicros >= requests.element().deadlineMicros) {
-            attempt = null;
-            requests.remove()
-                    .callback
-                    .accept(Result.ofError(
-                            ErrorCode.OUTCOME_UNKNOWN,
-                            "a majority of the controller's voters did not confirm the change within "
-                                    + settings.changeTimeoutMicros() / 1_000 + " ms"));
+            Request expired = requests.remove();
+            if (attempt != null && attempt.results.poll() != null && attempt.results.isEmpty()) {
+                attempt = null;
+            }
+            expired.callback.accept(Result.ofError(
+                    ErrorCode.OUTCOME_UNKNOWN,
+                    "a majority of the controller's voters did not confirm the change within "
+                            + settings.changeTimeoutMicros() / 1_000 + " ms"));
         }
         sendAttempt();
     }
@@ -110,8 +119,10 @@ final class ChangeSubmitter {
         Attempt finished = attempt;
         attempt = null;
         if (finished != null && finished.change.getChangeId() == replica.getLastChangeId()) {
-            Request request = requests.remove();
-            environment.scheduler().execute(() -> request.callback.accept(finished.result));
+            finished.results.forEach(result -> {
+                Request request = requests.remove();
+                environment.scheduler().execute(() -> request.callback.accept(result));
+            });
         }
         environment.scheduler().execute(this::sendAttempt);
     }
@@ -121,16 +132,13 @@ final class ChangeSubmitter {
             return;
         }
         if (attempt == null) {
-            Attempt created = createAttempt(requests.element(), replica.getState());
-            Problem violation = requests.element()
-                    .precondition
-                    .findViolation(replica.getState(), created.change, findPause(requests.element()));
-            if (violation != null) {
-                requests.remove().callback.accept(new Result.Failure<>(violation));
+            Step first = computeStep(requests.element(), replica.getState());
+            if (first.violation != null) {
+                requests.remove().callback.accept(new Result.Failure<>(first.violation));
                 environment.scheduler().execute(this::sendAttempt);
                 return;
             }
-            attempt = created;
+            attempt = createAttempt(first);
         }
         String leaderId = replication.getLeaderId(Groups.CONTROLLER);
         if (leaderId != null) {
@@ -151,20 +159,58 @@ final class ChangeSubmitter {
                 : pauseDetector.findRecentLongPause(environment.scheduler().getMonotonicMicros());
     }
 
-    private Attempt createAttempt(Request request, ControllerState state) {
-        ControllerChange.Builder change;
+    /** Combines {@code first}, the step of the oldest request, with the following ones while all change only tokens. */
+    private Attempt createAttempt(Step first) {
+        ControllerState base = replica.getState();
+        ControllerChange change = first.change;
+        Queue<Result<Long>> results = new ArrayDeque<>(List.of(first.result));
+        Iterator<Request> following =
+                requests.stream().skip(1).limit(MAX_BATCH_SIZE - 1L).iterator();
+        while (following.hasNext() && changesOnlyTokens(change)) {
+            Request request = following.next();
+            if (request.precondition.expectedVersion().isPresent()) {
+                break;
+            }
+            Step step = computeStep(
+                    request,
+                    ControllerReplica.applyChange(base, change).toBuilder()
+                            .setVersion(base.getVersion())
+                            .build());
+            // One change revokes before it adds.
+            boolean revokesAfterAddition =
+                    change.getAddedTokensCount() > 0 && step.change.getRevokedTokenIdsCount() > 0;
+            if (step.violation != null || revokesAfterAddition || !changesOnlyTokens(step.change)) {
+                break;
+            }
+            change = change.toBuilder().mergeFrom(step.change).build();
+            results.add(step.result);
+        }
+        long changeId = environment.scheduler().getRandom().nextLong() | 1;
+        return new Attempt(change.toBuilder().setChangeId(changeId).build(), results);
+    }
+
+    private static boolean changesOnlyTokens(ControllerChange change) {
+        return change.toBuilder()
+                .clearBaseVersion()
+                .clearAddedTokens()
+                .clearRevokedTokenIds()
+                .build()
+                .equals(ControllerChange.getDefaultInstance());
+    }
+
+    private Step computeStep(Request request, ControllerState state) {
+        ControllerChange.Builder builder;
         Result<Long> result;
         try {
             request.precondition.requireVersionReached(state);
-            change = request.computeChange.apply(state);
+            builder = request.computeChange.apply(state);
             result = Result.of(state.getVersion() + 1);
         } catch (ProblemException exception) {
-            change = ControllerChange.newBuilder();
+            builder = ControllerChange.newBuilder();
             result = new Result.Failure<>(exception.getProblem());
         }
-        long changeId = environment.scheduler().getRandom().nextLong() | 1;
-        return new Attempt(
-                change.setBaseVersion(state.getVersion()).setChangeId(changeId).build(), result);
+        ControllerChange change = builder.setBaseVersion(state.getVersion()).build();
+        return new Step(change, result, request.precondition.findViolation(state, change, findPause(request)));
     }
 
     private record Request(
@@ -174,5 +220,12 @@ final class ChangeSubmitter {
             long deadlineMicros,
             PauseDetector.@Nullable LongPause pauseAtArrival) {}
 
-    private record Attempt(ControllerChange change, Result<Long> result) {}
+    /** One request's change, and its result if that commits. */
+    private record Step(
+            ControllerChange change,
+            Result<Long> result,
+            @Nullable Problem violation) {}
+
+    /** {@code results} has one result for each of the oldest requests, in their order. */
+    private record Attempt(ControllerChange change, Queue<Result<Long>> results) {}
 }

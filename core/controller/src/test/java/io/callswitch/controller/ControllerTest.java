@@ -215,6 +215,29 @@ class ControllerTest {
     }
 
     @Test
+    void commitsBurstOfTokenChangesInFewVersionsAndInOrder() {
+        cluster = new ControllerCluster(4);
+        var results = new ArrayList<Result<Long>>();
+        for (int index = 0; index < 1_000; index++) {
+            cluster.getAdmin(index % 4 + 1)
+                    .addToken(TokenRegistry.createRecord("s" + index, "crm", List.of(Scope.EVENTS), 1), results::add);
+        }
+        var revoked = TokenRegistry.createRecord("revoked", "crm", List.of(Scope.EVENTS), 1);
+        var repeatResults = new ArrayList<Result<Long>>();
+        cluster.getAdmin(1).addToken(revoked, results::add);
+        cluster.getAdmin(1).revokeToken(revoked.getTokenId(), results::add);
+        cluster.getAdmin(1).revokeToken(revoked.getTokenId(), repeatResults::add);
+        cluster.simulation.runFor(5_000_000);
+
+        assertThat(results).hasSize(1_002).hasOnlyElementsOfType(Result.Success.class);
+        assertThat(results.stream().distinct()).hasSizeLessThan(20);
+        assertThat(repeatResults).singleElement().isInstanceOf(Result.Failure.class);
+        assertThat(cluster.controllers.get(4).getTokens().listTokens())
+                .hasSize(1_001)
+                .doesNotContain(revoked);
+    }
+
+    @Test
     void marksIsolatedNodeOfflineAndConfirmsNoChangeThere() {
         cluster = new ControllerCluster(3);
         cluster.simulation.getNetwork().isolate("switch-1");

@@ -10,6 +10,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
 import java.util.function.Supplier;
+import java.util.stream.Gatherers;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tools.jackson.databind.JsonNode;
@@ -18,11 +19,10 @@ import tools.jackson.databind.JsonNode;
 final class Applications {
     private static final Logger LOGGER = LoggerFactory.getLogger(Applications.class);
     private static final int MAX_ATTEMPT_COUNT = 5;
+    private static final int CONCURRENT_REVOCATION_COUNT = 100;
 
     private final Administration administration;
     private final Map<String, CompletableFuture<CallswitchClient>> clientsByName = new ConcurrentHashMap<>();
-
-    private CompletableFuture<?> lastChange = CompletableFuture.allOf();
 
     Applications(Administration administration) {
         this.administration = administration;
@@ -32,7 +32,7 @@ final class Applications {
     CompletableFuture<CallswitchClient> obtainClient(String name, Supplier<ClientBuilder> builder) {
         return clientsByName.computeIfAbsent(
                 name,
-                _ -> submitChange(() -> administration.createToken(name, List.of("events")))
+                _ -> sendWithRetries(() -> administration.createToken(name, List.of("events")), MAX_ATTEMPT_COUNT)
                         .thenApply(created -> builder.get()
                                 .token(created.path("token").asString())
                                 .build()));
@@ -55,21 +55,16 @@ final class Applications {
                         .valueStream()
                         .filter(token -> clientsByName.containsKey(
                                 token.path("application").asString()))
-                        .forEach(token -> submitChange(() -> administration.revokeToken(
-                                        token.path("token_id").asString()))
-                                .join());
+                        .map(token -> token.path("token_id").asString())
+                        .gather(Gatherers.mapConcurrent(
+                                CONCURRENT_REVOCATION_COUNT,
+                                tokenId -> sendWithRetries(() -> administration.revokeToken(tokenId), MAX_ATTEMPT_COUNT)
+                                        .join()))
+                        .forEach(_ -> {});
             }
         } catch (CompletionException failure) {
             LOGGER.warn("Cannot revoke the tokens of the run's applications: {}", failure.getMessage());
         }
-    }
-
-    /** The controller commits one change at a time, and concurrent ones time out while they compete for its version. */
-    private synchronized CompletableFuture<JsonNode> submitChange(Supplier<CompletableFuture<JsonNode>> request) {
-        CompletableFuture<JsonNode> change =
-                lastChange.handle((_, _) -> true).thenCompose(_ -> sendWithRetries(request, MAX_ATTEMPT_COUNT));
-        lastChange = change;
-        return change;
     }
 
     private static CompletableFuture<JsonNode> sendWithRetries(
