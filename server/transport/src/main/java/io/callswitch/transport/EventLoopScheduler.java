@@ -379,6 +379,10 @@ public final class EventLoopScheduler implements Scheduler, AutoCloseable {
         }
     }
 
+    boolean hasChildLoops() {
+        return childLoops != null;
+    }
+
     private void runIteration() {
         runCycle();
         InlineWorker worker = inlineWorker;

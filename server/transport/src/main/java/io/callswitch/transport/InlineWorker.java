@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A {@link Worker} whose tasks run on the event loop's thread, between cycles, which saves two wake-ups for each. A
- * standby thread keeps a slow task from delaying anything else: it runs the tasks while they are slow on average or several child loops wait for this one, and
+ * standby thread keeps a slow task from delaying anything else: it runs the tasks while they are slow on average, or several child loops wait for this one, or
+ * a loop with no child loops would otherwise be occupied for most of the time, and
  * it runs the event loop while the loop's own thread is blocked in one.
  */
 final class InlineWorker implements Worker, AutoCloseable {
@@ -23,6 +24,11 @@ final class InlineWorker implements Worker, AutoCloseable {
     private static final int MEAN_SAMPLE_COUNT = 16;
     private static final long BLOCKED_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
     private static final long CHECK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+    private static final long OCCUPANCY_WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+    /** Above this, most input would wait for the loop, which costs more than two wake-ups. */
+    private static final double MAX_INLINE_OCCUPANCY = 0.5;
+
     private static final long NOT_RUNNING = Long.MAX_VALUE;
 
     private final EventLoopScheduler scheduler;
@@ -38,6 +44,10 @@ final class InlineWorker implements Worker, AutoCloseable {
     private final CompletableFuture<Boolean> termination = new CompletableFuture<>();
     private final Thread standby;
     private boolean taskRunning;
+    private long taskNanos;
+    private long windowStartNanos = System.nanoTime();
+    private long windowStartOccupiedNanos;
+    private boolean occupied;
     private volatile long meanNanos;
     private volatile long inlineStartNanos = NOT_RUNNING;
     private volatile boolean closed;
@@ -53,9 +63,11 @@ final class InlineWorker implements Worker, AutoCloseable {
         tasks.add(() -> {
             long startNanos = System.nanoTime();
             T result = task.get();
+            long elapsedNanos = System.nanoTime() - startNanos;
             long previousMeanNanos = meanNanos;
-            meanNanos = previousMeanNanos + (System.nanoTime() - startNanos - previousMeanNanos) / MEAN_SAMPLE_COUNT;
+            meanNanos = previousMeanNanos + (elapsedNanos - previousMeanNanos) / MEAN_SAMPLE_COUNT;
             return () -> {
+                taskNanos += elapsedNanos;
                 taskRunning = false;
                 callback.accept(result);
             };
@@ -70,7 +82,9 @@ final class InlineWorker implements Worker, AutoCloseable {
     void startTask() {
         taskRunning = true;
         Supplier<Runnable> task = tasks.remove();
-        if (meanNanos > MAX_INLINE_MEAN_NANOS || scheduler.getChildThreadCount() > 1) {
+        if (meanNanos > MAX_INLINE_MEAN_NANOS
+                || scheduler.getChildThreadCount() > 1
+                || (!scheduler.hasChildLoops() && sampleOccupancy())) {
             standbyTask.set(task);
             LockSupport.unpark(standby);
         } else {
@@ -84,6 +98,19 @@ final class InlineWorker implements Worker, AutoCloseable {
         closed = true;
         LockSupport.unpark(standby);
         termination.join();
+    }
+
+    /** Returns whether the loop's own work and the tasks together recently exceeded {@link #MAX_INLINE_OCCUPANCY}. */
+    private boolean sampleOccupancy() {
+        long nowNanos = System.nanoTime();
+        if (nowNanos - windowStartNanos >= OCCUPANCY_WINDOW_NANOS) {
+            long occupiedNanos = loop.getBusyTimer().getBusyNanos() + taskNanos;
+            occupied = occupiedNanos - windowStartOccupiedNanos
+                    > MAX_INLINE_OCCUPANCY * (double) (nowNanos - windowStartNanos);
+            windowStartNanos = nowNanos;
+            windowStartOccupiedNanos = occupiedNanos;
+        }
+        return occupied;
     }
 
     private Runnable runInline(Supplier<Runnable> task) {

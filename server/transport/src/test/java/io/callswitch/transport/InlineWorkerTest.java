@@ -61,6 +61,25 @@ class InlineWorkerTest {
     }
 
     @Test
+    void runsShortTasksOnTheStandbyOnceTheLoopIsBusy() {
+        var standbyTask = new CompletableFuture<Boolean>();
+        scheduler.execute(() -> submitBetweenBusyPeriods(standbyTask));
+
+        assertThat(standbyTask.orTimeout(10, TimeUnit.SECONDS).join()).isTrue();
+    }
+
+    private void submitBetweenBusyPeriods(CompletableFuture<Boolean> standbyTask) {
+        LockSupport.parkNanos(20_000_000);
+        worker.submit(() -> Thread.currentThread().getName(), threadName -> {
+            if (threadName.equals("standby")) {
+                standbyTask.complete(true);
+            } else if (!standbyTask.isDone()) {
+                submitBetweenBusyPeriods(standbyTask);
+            }
+        });
+    }
+
+    @Test
     void ownsTheLoopAgainIfTheStandbyReturnedThePermitFirst() throws ReflectiveOperationException {
         // This permit delays the loop's thread as a preemption after its task would.
         var field = InlineWorker.class.getDeclaredField("loopPermit");
