@@ -37,7 +37,7 @@ public record ShardSettings(
                 5_000_000,
                 1_500_000,
                 new Retention(15 * 60_000_000L, 24 * 3_600_000_000L),
-                new Limits(64 << 20, 8192, 32 << 20, 4_000_000, memoryBytes, 64 << 20, 128 << 20),
+                new Limits(64 << 20, 8192, 32 << 20, 16_000_000, memoryBytes, 64 << 20, 128 << 20),
                 new Overload(100_000));
     }
 
@@ -90,7 +90,7 @@ public record ShardSettings(
      * @param pendingRequestBytes the memory of one node's unanswered requests
      * @param queuedTaskCount the length of each queue of one shard's owner
      * @param outcomeBytes the size of the stored outcomes of one call or conference
-     * @param creationCount the number of one shard's stored creation ids
+     * @param creationCount the number of one shard's stored creation ids, which bounds its snapshot
      * @param memoryBytes the estimated heap of all of one node's replicas and their snapshots
      * @param softBacklogBytes the size of one shard's unpublished events at which new calls are refused
      * @param hardBacklogBytes the size of those events at which only what ends a leg is accepted
