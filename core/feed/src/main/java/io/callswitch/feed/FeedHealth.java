@@ -1,6 +1,7 @@
 package io.callswitch.feed;
 
 import io.callswitch.feed.store.EventStore;
+import io.callswitch.feed.subscription.SubscriptionRows.Row;
 import io.callswitch.runtime.Metrics;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -12,6 +13,9 @@ import java.util.stream.Stream;
 /** Reports the feed's state to operators, as metrics and warnings. */
 final class FeedHealth {
     private static final double RETENTION_WARNING_RATIO = 0.5;
+    /** With a stream for each agent, all series would be over 10 MB in every scrape of every replica. */
+    private static final int MAX_SUBSCRIPTION_SERIES = 1_000;
+
     private static final int MAX_SUBSCRIPTION_WARNINGS = 16;
 
     private final FeedStateMachine machine;
@@ -126,17 +130,17 @@ final class FeedHealth {
 
     private Stream<Subscription> streamLaggingSubscriptions() {
         FeedState state = machine.getState();
-        return state.getSubscriptionTable().getSubscriptions().stream()
-                .filter(subscription -> subscription.getAckedOffset() < state.getFloorOffset()
-                        || store.estimateCapacityRatio(state.getEndOffset() - subscription.getAckedOffset())
-                                >= RETENTION_WARNING_RATIO)
+        return state.getSubscriptionTable().listRows().stream()
+                .filter(row -> row.cursor() < state.getFloorOffset()
+                        || store.estimateCapacityRatio(state.getEndOffset() - row.cursor()) >= RETENTION_WARNING_RATIO)
+                .map(Row::toState)
                 .map(state.getViews()::describeSubscription);
     }
 
     private void registerPerSubscription(
             Metrics metrics, String name, String help, Supplier<ToDoubleFunction<Subscription>> captureValue) {
         metrics.registerCaptured(Metrics.Type.GAUGE, name, help, List.of("application", "subscription"), () -> {
-            Stream<Subscription> subscriptions = machine.getState().captureSubscriptions();
+            Stream<Subscription> subscriptions = machine.getState().captureSubscriptions(MAX_SUBSCRIPTION_SERIES);
             ToDoubleFunction<Subscription> value = captureValue.get();
             return samples -> subscriptions.forEach(subscription -> samples.add(
                     value.applyAsDouble(subscription),

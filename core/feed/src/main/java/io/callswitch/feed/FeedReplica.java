@@ -3,6 +3,7 @@ package io.callswitch.feed;
 import com.google.protobuf.ByteString;
 import io.callswitch.feed.proto.FeedMessage;
 import io.callswitch.feed.proto.Filter;
+import io.callswitch.feed.proto.Operation;
 import io.callswitch.feed.proto.OperationBatch;
 import io.callswitch.feed.proto.SegmentLineage;
 import io.callswitch.feed.recovery.OffsetMap;
@@ -73,7 +74,11 @@ public final class FeedReplica implements Feed {
                 this::sendMessage);
         availability = new Availability(environment, settings.leaderlessTimeoutMicros(), listeners);
         var forwarder = new OperationForwarder(
-                environment, settings.operationTimeoutMicros(), this::getAppliedBatchCount, this::sendToLeader);
+                environment,
+                settings.operationTimeoutMicros(),
+                this::getAppliedBatchCount,
+                operation -> environment.network().getFormats().canWriteFormat4() && hasCompactForm(operation),
+                this::sendToLeader);
         machine = new FeedStateMachine(
                 environment, replication, settings, cluster, store, space, forwarder, availability, listeners);
         subscriptions = new ForwardedSubscriptions(
@@ -313,6 +318,10 @@ public final class FeedReplica implements Feed {
         if (leader != null) {
             action.accept(leader);
         }
+    }
+
+    private boolean hasCompactForm(Operation operation) {
+        return machine.getState().getSubscriptionTable().hasCompactForm(operation);
     }
 
     private long getAppliedBatchCount() {

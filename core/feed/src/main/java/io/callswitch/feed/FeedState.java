@@ -7,22 +7,26 @@ import io.callswitch.feed.proto.FeedSnapshot;
 import io.callswitch.feed.proto.Operation;
 import io.callswitch.feed.proto.OperationBatch;
 import io.callswitch.feed.proto.RecoveryStep;
-import io.callswitch.feed.proto.SubscriptionState;
 import io.callswitch.feed.recovery.OffsetMap;
 import io.callswitch.feed.recovery.TermHistory;
 import io.callswitch.feed.sequencer.Sequencer;
+import io.callswitch.feed.subscription.CompactAcknowledgment;
+import io.callswitch.feed.subscription.OperationForwarder;
+import io.callswitch.feed.subscription.SubscriptionRows.Row;
 import io.callswitch.feed.subscription.SubscriptionTable;
 import io.callswitch.feed.subscription.SubscriptionViews;
-import io.callswitch.protocol.Result;
 import io.callswitch.protocol.recovery.Generation;
 import io.callswitch.runtime.Messages;
 import io.callswitch.runtime.Scheduler;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Everything that a snapshot of the feed holds. The events themselves are in the event store. */
 final class FeedState {
@@ -75,10 +79,15 @@ final class FeedState {
                 .setOffsetHistory(offsets.history())
                 .addAllTimeSamples(timeline.getSamples());
         terms.writeState(builder);
-        subscriptionTable.writeState(builder);
+        Consumer<FeedSnapshot.Builder> addSubscriptions = subscriptionTable.captureState();
         batchCountsByNode.forEach((nodeId, count) -> builder.addBatchCounts(
                 FeedSnapshot.BatchCount.newBuilder().setNodeId(nodeId).setCount(count)));
-        return builder.build()::toByteString;
+        FeedSnapshot rest = builder.build();
+        return () -> {
+            FeedSnapshot.Builder snapshot = rest.toBuilder();
+            addSubscriptions.accept(snapshot);
+            return snapshot.build().toByteString();
+        };
     }
 
     void recordTerm(long term, long timeMicros) {
@@ -157,14 +166,20 @@ final class FeedState {
         return batch;
     }
 
-    /** Applies a batch and returns one result for each operation, or none if it is not its node's next batch. */
-    List<Result<SubscriptionState>> applyOperations(OperationBatch batch) {
-        List<Result<SubscriptionState>> results = new ArrayList<>();
-        if (batch.getPreviousBatchCount() == getBatchCount(batch.getNodeId())) {
-            batchCountsByNode.merge(batch.getNodeId(), 1L, Long::sum);
-            for (Operation operation : batch.getOperationsList()) {
-                results.add(subscriptionTable.applyOperation(operation, floorOffset, endOffset));
-            }
+    /** Applies a batch and returns its results, or null if it is not its node's next batch. */
+    OperationForwarder.@Nullable BatchResults applyOperations(OperationBatch batch) {
+        if (batch.getPreviousBatchCount() != getBatchCount(batch.getNodeId())) {
+            return null;
+        }
+        batchCountsByNode.merge(batch.getNodeId(), 1L, Long::sum);
+        var results = new OperationForwarder.BatchResults(new ArrayList<>(), new ArrayList<>());
+        for (int index = 0; index < CompactAcknowledgment.countInBatch(batch); index++) {
+            results.acknowledgedRows()
+                    .add(subscriptionTable.applyAcknowledgment(
+                            CompactAcknowledgment.readFromBatch(batch, index), endOffset));
+        }
+        for (Operation operation : batch.getOperationsList()) {
+            results.operationResults().add(subscriptionTable.applyOperation(operation, floorOffset, endOffset));
         }
         return results;
     }
@@ -185,18 +200,23 @@ final class FeedState {
     /** Lowers {@code offset} to the lowest cursor that has not expired. */
     long limitToCursors(long offset) {
         long lowestOffset = offset;
-        for (SubscriptionState subscription : subscriptionTable.getSubscriptions()) {
-            if (subscription.getAckedOffset() >= floorOffset) {
-                lowestOffset = Math.min(lowestOffset, subscription.getAckedOffset());
+        for (Row row : subscriptionTable.listRows()) {
+            if (row.cursor() >= floorOffset) {
+                lowestOffset = Math.min(lowestOffset, row.cursor());
             }
         }
         return lowestOffset;
     }
 
-    /** Copies only references. Any thread may consume the result. */
-    Stream<Subscription> captureSubscriptions() {
+    /** Returns the {@code maxCount} subscriptions with the lowest cursors. Copies only references, and any thread may consume the result. */
+    Stream<Subscription> captureSubscriptions(int maxCount) {
         SubscriptionViews views = createViews(new Timeline(timeline.getSamples()));
-        return new ArrayList<>(subscriptionTable.getSubscriptions()).stream().map(views::describeSubscription);
+        return new ArrayList<>(subscriptionTable.listRows())
+                .stream()
+                        .sorted(Comparator.comparingLong(Row::cursor))
+                        .limit(maxCount)
+                        .map(Row::toState)
+                        .map(views::describeSubscription);
     }
 
     SubscriptionViews getViews() {

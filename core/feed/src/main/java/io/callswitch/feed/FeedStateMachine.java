@@ -133,7 +133,7 @@ final class FeedStateMachine implements StateMachine {
         applyPublications(entry, publication, recoverySteps);
         for (OperationBatch batch : operationBatches) {
             var results = state.applyOperations(batch);
-            if (!results.isEmpty() && batch.getNodeId().equals(environment.nodeId())) {
+            if (results != null && batch.getNodeId().equals(environment.nodeId())) {
                 forwarder.onBatchApplied(batch.getBatchId(), results);
             }
         }

@@ -60,6 +60,23 @@ class SubscriptionsTest {
     }
 
     @Test
+    void resendsACompactAcknowledgmentThatHadNoEffectAsAnOperation() {
+        cluster.getMachine(learner.nodeId())
+                .getProcess()
+                .getEnvironment()
+                .network()
+                .getFormats()
+                .raiseActiveFormat(4);
+        long epoch = learner.openConnection();
+
+        assertThat(cluster.awaitValue(learner.acknowledge(epoch, 0)).holder().lastAckMicros())
+                .isPositive();
+        assertThat(cluster.awaitValue(voter.get()).holder().lastAckMicros()).isPositive();
+        assertThat(cluster.awaitResult(learner.acknowledge(epoch, 7)).toString())
+                .contains("Offset 7 is not between");
+    }
+
+    @Test
     void showsAConnectionUntilItsGatewayHasFailedForTheSessionTimeout() {
         learner.openConnection();
         cluster.simulation.runFor(3 * Subscriptions.SESSION_TIMEOUT_MICROS);

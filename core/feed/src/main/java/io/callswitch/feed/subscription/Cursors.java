@@ -2,6 +2,7 @@ package io.callswitch.feed.subscription;
 
 import io.callswitch.feed.proto.Operation;
 import io.callswitch.feed.proto.SubscriptionState;
+import io.callswitch.feed.subscription.SubscriptionRows.Row;
 import io.callswitch.protocol.ErrorCode;
 import io.callswitch.protocol.ProblemException;
 
@@ -68,17 +69,27 @@ final class Cursors {
                             + cursor);
         }
         return changed.setAckedOffset(cursor)
-                .setUnmatchedEventCount(countUnmatchedEvents(current, acknowledgment, cursor))
+                .setUnmatchedEventCount(countUnmatchedEvents(
+                        current.getUnmatchedEventCount(),
+                        cursor - current.getAckedOffset(),
+                        cursor == acknowledgment.getThroughOffset() ? acknowledgment.getUnmatchedEventCount() : 0))
                 .setLastAckMicros(acknowledgment.getWallMicros());
     }
 
-    private static long countUnmatchedEvents(
-            SubscriptionState current, Operation.Acknowledge acknowledgment, long cursor) {
-        long reportedCount = cursor == acknowledgment.getThroughOffset() ? acknowledgment.getUnmatchedEventCount() : 0;
-        long passedCount = cursor - current.getAckedOffset();
-        return reportedCount >= passedCount
-                ? Math.max(reportedCount, current.getUnmatchedEventCount() + passedCount)
-                : reportedCount;
+    static Row acknowledge(Row current, CompactAcknowledgment acknowledgment) {
+        long cursor = Math.max(current.cursor(), acknowledgment.throughOffset());
+        long reportedCount = cursor == acknowledgment.throughOffset() ? acknowledgment.unmatchedEventCount() : 0;
+        return new Row(
+                current.key(),
+                current.base(),
+                cursor,
+                countUnmatchedEvents(current.unmatchedEventCount(), cursor - current.cursor(), reportedCount),
+                acknowledgment.wallMicros());
+    }
+
+    /** The cursor has moved by {@code passedCount} events, and the last {@code reportedCount} before it are known not to match. */
+    private static long countUnmatchedEvents(long storedCount, long passedCount, long reportedCount) {
+        return reportedCount >= passedCount ? Math.max(reportedCount, storedCount + passedCount) : reportedCount;
     }
 
     static SubscriptionState.Builder move(SubscriptionState current, long distance) {

@@ -3,6 +3,7 @@ package io.callswitch.feed.subscription;
 import io.callswitch.feed.proto.Operation;
 import io.callswitch.feed.proto.OperationBatch;
 import io.callswitch.feed.proto.SubscriptionState;
+import io.callswitch.feed.subscription.SubscriptionRows.Row;
 import io.callswitch.protocol.ErrorCode;
 import io.callswitch.protocol.Result;
 import io.callswitch.runtime.CycleEndTask;
@@ -19,6 +20,8 @@ import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,6 +44,7 @@ public final class OperationForwarder {
     private final Scheduler scheduler;
     private final long timeoutMicros;
     private final LongSupplier appliedBatchCount;
+    private final Predicate<Operation> hasCompactForm;
     private final Consumer<OperationBatch> sendToLeader;
     private final CycleEndTask batchStart;
     private final FairQueue<Request> queue = new FairQueue<>();
@@ -57,16 +61,27 @@ public final class OperationForwarder {
     private Scheduler.Timer resendTimer = () -> {};
     private long timeoutCount;
 
-    /** Creates the forwarder. {@code appliedBatchCount} is the replicated count of this node's applied batches. */
+    /** The results of a batch's compact acknowledgments, which are null for those that had no effect, and of its operations. */
+    public record BatchResults(
+            List<@Nullable Row> acknowledgedRows, List<Result<SubscriptionState>> operationResults) {}
+
+    /**
+     * Creates the forwarder.
+     *
+     * @param appliedBatchCount the replicated count of this node's applied batches
+     * @param hasCompactForm whether an operation can be sent as a {@link CompactAcknowledgment}
+     */
     public OperationForwarder(
             Environment environment,
             long timeoutMicros,
             LongSupplier appliedBatchCount,
+            Predicate<Operation> hasCompactForm,
             Consumer<OperationBatch> sendToLeader) {
         nodeId = environment.nodeId();
         scheduler = environment.scheduler();
         this.timeoutMicros = timeoutMicros;
         this.appliedBatchCount = appliedBatchCount;
+        this.hasCompactForm = hasCompactForm;
         this.sendToLeader = sendToLeader;
         batchStart = new CycleEndTask(scheduler, this::startBatch);
         environment
@@ -96,8 +111,7 @@ public final class OperationForwarder {
                             .formatted(queue.countElements(application), application, nodeId)));
             return;
         }
-        queue.addLast(application, new Request(operation, isCancelled, callback));
-        budget.addBytes(application, operation.getSerializedSize());
+        addRequest(new Request(operation, isCancelled, callback, /* mayBeCompact= */ true));
         // A subscription in consecutive batches probably waits for each acknowledgment before it continues.
         if (urgent || lastBatchNames.contains(operation.getName())) {
             requestBatch();
@@ -110,7 +124,7 @@ public final class OperationForwarder {
     }
 
     /** Handles an applied batch of this node, which may be one that timed out or that an earlier process sent. */
-    public void onBatchApplied(long batchId, List<Result<SubscriptionState>> results) {
+    public void onBatchApplied(long batchId, BatchResults results) {
         SentBatch batch = sentBatch;
         if (batch == null || batch.batchId() != batchId) {
             sendBatch();
@@ -119,8 +133,22 @@ public final class OperationForwarder {
         sentBatch = null;
         resendTimer.cancel();
         batchStart.requestRun();
-        for (int index = 0; index < results.size(); index++) {
-            batch.requests().get(index).callback().accept(results.get(index));
+        for (int index = 0; index < batch.compactRequests().size(); index++) {
+            Request request = batch.compactRequests().get(index);
+            Row row = results.acknowledgedRows().get(index);
+            if (row != null) {
+                request.callback().accept(Result.of(row.toState()));
+            } else {
+                addRequest(new Request(
+                        request.operation(), request.isCancelled(), request.callback(), /* mayBeCompact= */ false));
+                requestBatch();
+            }
+        }
+        for (int index = 0; index < batch.requests().size(); index++) {
+            batch.requests()
+                    .get(index)
+                    .callback()
+                    .accept(results.operationResults().get(index));
         }
     }
 
@@ -131,6 +159,10 @@ public final class OperationForwarder {
                     .setNodeId(nodeId)
                     .setBatchId(sentBatch.batchId())
                     .setPreviousBatchCount(appliedBatchCount.getAsLong());
+            sentBatch
+                    .compactRequests()
+                    .forEach(request -> CompactAcknowledgment.addToBatch(
+                            batch, request.operation().getAcknowledge()));
             sentBatch.requests().forEach(request -> batch.addOperations(request.operation()));
             sendToLeader.accept(batch.build());
         }
@@ -138,7 +170,10 @@ public final class OperationForwarder {
 
     /** Fails every operation. Required when the replica skips entries, since one of them may hold the sent batch. */
     public void failOperations(String reason) {
-        List<Request> sentRequests = sentBatch == null ? List.of() : sentBatch.requests();
+        List<Request> sentRequests = sentBatch == null
+                ? List.of()
+                : Stream.concat(sentBatch.compactRequests().stream(), sentBatch.requests().stream())
+                        .toList();
         List<Request> queuedRequests = queue.copyElements();
         sentBatch = null;
         queue.clear();
@@ -149,6 +184,12 @@ public final class OperationForwarder {
                     .accept(Result.ofError(isRead ? ErrorCode.UNAVAILABLE : ErrorCode.OUTCOME_UNKNOWN, reason));
         }
         queuedRequests.forEach(request -> request.callback().accept(Result.ofError(ErrorCode.UNAVAILABLE, reason)));
+    }
+
+    private void addRequest(Request request) {
+        queue.addLast(request.operation().getApplication(), request);
+        budget.addBytes(
+                request.operation().getApplication(), request.operation().getSerializedSize());
     }
 
     private void requestBatch() {
@@ -185,6 +226,7 @@ public final class OperationForwarder {
             return;
         }
         lastBatchNames.clear();
+        List<Request> compactRequests = new ArrayList<>();
         List<Request> requests = new ArrayList<>();
         int batchBytes = 0;
         while (batchBytes < MAX_BATCH_BYTES && !queue.isEmpty()) {
@@ -196,15 +238,16 @@ public final class OperationForwarder {
                         .accept(Result.ofError(
                                 ErrorCode.UNAVAILABLE, "The connection closed before the operation was sent"));
             } else {
-                requests.add(request);
+                boolean compact = request.mayBeCompact() && hasCompactForm.test(request.operation());
+                (compact ? compactRequests : requests).add(request);
                 lastBatchNames.add(request.operation().getName());
                 batchBytes += request.operation().getSerializedSize();
             }
         }
         batchDue = !queue.isEmpty();
-        if (!requests.isEmpty()) {
+        if (!requests.isEmpty() || !compactRequests.isEmpty()) {
             long batchId = scheduler.getRandom().nextLong();
-            sentBatch = new SentBatch(batchId, requests);
+            sentBatch = new SentBatch(batchId, compactRequests, requests);
             sendUntilApplied(batchId, scheduler.getMonotonicMicros() + timeoutMicros);
         }
     }
@@ -224,7 +267,10 @@ public final class OperationForwarder {
     }
 
     private record Request(
-            Operation operation, BooleanSupplier isCancelled, Consumer<Result<SubscriptionState>> callback) {}
+            Operation operation,
+            BooleanSupplier isCancelled,
+            Consumer<Result<SubscriptionState>> callback,
+            boolean mayBeCompact) {}
 
-    private record SentBatch(long batchId, List<Request> requests) {}
+    private record SentBatch(long batchId, List<Request> compactRequests, List<Request> requests) {}
 }

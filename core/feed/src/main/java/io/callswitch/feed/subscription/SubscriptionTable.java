@@ -8,18 +8,20 @@ import io.callswitch.feed.proto.Filter;
 import io.callswitch.feed.proto.Operation;
 import io.callswitch.feed.proto.PendingChange;
 import io.callswitch.feed.proto.SubscriptionState;
+import io.callswitch.feed.subscription.SubscriptionRows.Row;
 import io.callswitch.protocol.ErrorCode;
 import io.callswitch.protocol.ProblemException;
 import io.callswitch.protocol.Result;
 import io.callswitch.runtime.SharedBudget;
-import java.util.Collection;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.Iterator;
-import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -31,7 +33,7 @@ public final class SubscriptionTable {
     /** The objects that hold one value of a filter. */
     private static final int VALUE_OVERHEAD_BYTES = 48;
 
-    private final Map<SubscriptionKey, SubscriptionState> subscriptions = new LinkedHashMap<>();
+    private final SubscriptionRows subscriptions = new SubscriptionRows();
     private final Map<String, Integer> countsByApplication = new HashMap<>();
     private final NavigableMap<String, SubscriptionKey> keysByPosition = new TreeMap<>();
     private final SharedBudget<String> budget = new SharedBudget<>();
@@ -47,12 +49,16 @@ public final class SubscriptionTable {
         snapshot.getSubscriptionsList().forEach(this::addSubscription);
     }
 
-    public void writeState(FeedSnapshot.Builder snapshot) {
-        snapshot.setLastConsumerEpoch(lastConsumerEpoch).addAllSubscriptions(subscriptions.values());
+    /** Copies only references. Any thread may run the result. */
+    public Consumer<FeedSnapshot.Builder> captureState() {
+        long epoch = lastConsumerEpoch;
+        List<Row> rows = new ArrayList<>(listRows());
+        return snapshot -> snapshot.setLastConsumerEpoch(epoch)
+                .addAllSubscriptions(rows.stream().map(Row::toState).toList());
     }
 
-    public Collection<SubscriptionState> getSubscriptions() {
-        return Collections.unmodifiableCollection(subscriptions.values());
+    public List<Row> listRows() {
+        return subscriptions.listRows();
     }
 
     /** Iterates in the order of positions, over one application or over all if {@code application} is null. */
@@ -91,7 +97,7 @@ public final class SubscriptionTable {
 
     /** Returns null if the subscription, or the partition that {@code key} names, does not exist. */
     public @Nullable SubscriptionState findSubscription(SubscriptionKey key) {
-        SubscriptionState subscription = subscriptions.get(key.withoutPartition());
+        SubscriptionState subscription = subscriptions.findState(key.withoutPartition());
         return subscription != null && key.partition() < Math.max(1, subscription.getPartitionsCount())
                 ? subscription
                 : null;
@@ -117,15 +123,44 @@ public final class SubscriptionTable {
     /** Moves every cursor by {@code distance}, and skips the consumer epochs through {@code lastSkippedEpoch}. */
     public void moveCursors(long distance, long lastSkippedEpoch) {
         lastConsumerEpoch = Math.max(lastConsumerEpoch, lastSkippedEpoch);
-        subscriptions.replaceAll((key, subscription) -> Partitions.changePartitions(
-                Definitions.moveChange(subscription, distance), key, partition -> Cursors.move(partition, distance)));
+        for (Row row : List.copyOf(listRows())) {
+            subscriptions.putState(
+                    row.key(),
+                    Partitions.changePartitions(
+                            Definitions.moveChange(row.toState(), distance),
+                            row.key(),
+                            partition -> Cursors.move(partition, distance)));
+        }
+    }
+
+    /** Returns whether {@code operation} would now have the same effect as a {@link CompactAcknowledgment}. */
+    public boolean hasCompactForm(Operation operation) {
+        if (!operation.hasAcknowledge()
+                || operation.getAcknowledge().getOffsetsCount() > 0
+                || operation.getPartition() != 0) {
+            return false;
+        }
+        Row row = subscriptions.findPlainRow(operation.getAcknowledge().getConsumerEpoch());
+        return row != null && row.key().equals(Operations.getKey(operation).withoutPartition());
+    }
+
+    /** Returns the changed subscription. Returns null, with no effect, if the acknowledgment needs the checks of its whole operation. */
+    public @Nullable Row applyAcknowledgment(CompactAcknowledgment acknowledgment, long endOffset) {
+        Row current = subscriptions.findPlainRow(acknowledgment.consumerEpoch());
+        if (current == null || acknowledgment.throughOffset() < 0 || acknowledgment.throughOffset() > endOffset) {
+            return null;
+        }
+        Row changed = Cursors.acknowledge(current, acknowledgment);
+        subscriptions.replacePlainRow(acknowledgment.consumerEpoch(), changed);
+        listener.onPartitionChanged(changed.key());
+        return changed;
     }
 
     /** Applies a committed operation to a feed that retains the offsets in ({@code floorOffset}, {@code endOffset}]. */
     public Result<SubscriptionState> applyOperation(Operation operation, long floorOffset, long endOffset) {
         SubscriptionKey partitionKey = Operations.getKey(operation);
         SubscriptionKey key = partitionKey.withoutPartition();
-        SubscriptionState current = subscriptions.get(key);
+        SubscriptionState current = subscriptions.findState(key);
         try {
             if (current == null) {
                 return operation.hasPut()
@@ -184,7 +219,7 @@ public final class SubscriptionTable {
                     "Application '" + key.application() + "' has reached its limit of " + put.getApplicationQuota()
                             + " subscriptions");
         }
-        if (subscriptions.size() >= put.getClusterQuota()) {
+        if (listRows().size() >= put.getClusterQuota()) {
             throw new ProblemException(
                     ErrorCode.OVERLOADED,
                     "The cluster has reached its limit of " + put.getClusterQuota() + " subscriptions");
@@ -207,7 +242,7 @@ public final class SubscriptionTable {
 
     private void addSubscription(SubscriptionState subscription) {
         var key = new SubscriptionKey(subscription.getApplication(), subscription.getName());
-        subscriptions.put(key, subscription);
+        subscriptions.putState(key, subscription);
         keysByPosition.put(key.formatPosition(), key);
         connections.addSubscription(key, subscription);
         budget.addBytes(key.application(), countBytes(subscription));
@@ -215,7 +250,7 @@ public final class SubscriptionTable {
     }
 
     private SubscriptionState delete(SubscriptionKey key, SubscriptionState current) {
-        subscriptions.remove(key);
+        subscriptions.removeState(key);
         keysByPosition.remove(key.formatPosition());
         connections.removeSubscription(current);
         budget.addBytes(key.application(), -countBytes(current));
@@ -313,7 +348,7 @@ public final class SubscriptionTable {
     }
 
     private void store(SubscriptionKey key, SubscriptionState current, SubscriptionState changed) {
-        subscriptions.put(key.withoutPartition(), changed);
+        subscriptions.putState(key.withoutPartition(), changed);
         budget.addBytes(key.application(), countBytes(changed) - countBytes(current));
     }
 
