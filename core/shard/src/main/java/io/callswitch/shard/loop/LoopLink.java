@@ -14,6 +14,7 @@ public final class LoopLink {
     private final Mailbox toCore;
     private final PendingBytes unappliedBytes = new PendingBytes();
 
+    private final PayloadBuffers payloadBuffers = new PayloadBuffers(this);
     private int unansweredTickCount;
 
     public LoopLink(Scheduler core, Scheduler loop) {
@@ -59,6 +60,10 @@ public final class LoopLink {
 
     boolean isOpenCoreTask(Runnable task) {
         return toCore.isOpenTask(task);
+    }
+
+    PayloadBuffers getPayloadBuffers() {
+        return payloadBuffers;
     }
 
     /** Returns the size of the entries and snapshots that wait for the loop. */

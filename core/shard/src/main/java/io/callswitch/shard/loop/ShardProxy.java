@@ -84,6 +84,7 @@ public final class ShardProxy implements StateMachine {
 
     @Override
     public void applyEntry(long index, long term, ByteString payload) {
+        ByteString copy = ledTerm == 0 ? link.getPayloadBuffers().copyPayload(payload) : null;
         EntryBatch batch = openBatch;
         if (batch == null
                 || !link.isOpenLoopTask(batch)
@@ -94,8 +95,8 @@ public final class ShardProxy implements StateMachine {
             link.postToLoop(batch);
         }
         batch.count++;
-        if (ledTerm == 0) {
-            batch.addPayload(payload);
+        if (copy != null) {
+            batch.addPayload(copy);
         }
     }
 
@@ -106,7 +107,7 @@ public final class ShardProxy implements StateMachine {
 
     @Override
     public boolean retainsPayloads() {
-        return ledTerm == 0;
+        return false;
     }
 
     /** {@link #canCompactThrough} is false until the loop has made the capture, so the result is not evaluated before. */

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.callswitch.protocol.Groups;
 import io.callswitch.protocol.proto.ShardProgress;
 import io.callswitch.replication.StateMachine;
+import io.callswitch.runtime.Messages;
 import io.callswitch.shard.loop.ShardLog;
 import io.callswitch.shard.owner.join.JoinParticipant;
 import io.callswitch.shard.proto.CallRead;
@@ -166,7 +167,8 @@ public final class ShardReplica implements StateMachine {
             followerPublisher = null;
             return;
         }
-        WireEntry entry = WireEntry.wrapPayload(payload);
+        // The publisher retains the entry, and the core thread reuses the memory of payload.
+        WireEntry entry = WireEntry.wrapPayload(Messages.copyField(payload));
         if (followerPublisher != null) {
             followerPublisher.publishEntry(publicationIndex, entry);
         }
