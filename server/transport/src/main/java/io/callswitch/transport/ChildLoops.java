@@ -183,6 +183,7 @@ final class ChildLoops implements AutoCloseable {
                         (double) (parentMicros - sampledParentMicros) / elapsedMicros,
                         (double) (loopMicros - sampledLoopMicros) / elapsedMicros),
                 elapsedMicros);
+        policy.addSyncSample((double) parent.getMeanSyncMicros() / Math.max(1, parent.getMinRoundIntervalMicros()));
         threadCount = policy.getThreadCount();
         parent.getRoundClock().setLoadFactor(policy.getIntervalFactor());
         sampleMicros = nowMicros;

@@ -159,6 +159,11 @@ public final class EventLoopScheduler implements Scheduler, AutoCloseable {
         return loops == null ? getOwnBusyMicros() : loops.getBusiestMicros(getOwnBusyMicros());
     }
 
+    long getMeanSyncMicros() {
+        InlineWorker worker = inlineWorker;
+        return worker == null ? 0 : worker.getMeanNanos() / 1000;
+    }
+
     long getOwnBusyMicros() {
         return eventLoop.getBusyTimer().getBusyNanos() / 1000;
     }

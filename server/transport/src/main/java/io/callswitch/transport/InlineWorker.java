@@ -74,6 +74,11 @@ final class InlineWorker implements Worker, AutoCloseable {
         });
     }
 
+    /** Returns the mean duration of the latest tasks. */
+    long getMeanNanos() {
+        return meanNanos;
+    }
+
     boolean canStartTask() {
         return !taskRunning && !tasks.isEmpty();
     }

@@ -11,6 +11,12 @@ final class LoadPolicy {
 
     private static final long DECREASE_PERIOD_MICROS = 1_000_000;
 
+    /** A round whose sync takes this share of its interval gains no latency over one that is twice as long. */
+    private static final double SLOW_SYNC_SHARE = 0.3;
+
+    private static final double FAST_SYNC_SHARE = 0.22;
+    private static final double SYNC_SAMPLE_WEIGHT = 0.1;
+
     private final int loopCount;
     /** A process starts on all threads, since it restores its shards and its code is not compiled yet. */
     private Step step = Step.THREADS;
@@ -19,6 +25,8 @@ final class LoadPolicy {
     private Load recentLoad = Load.IDLE;
     private Load periodLoad = Load.IDLE;
     private long periodMicros;
+    private double meanSyncShare;
+    private boolean hasSlowSyncs;
 
     /**
      * The share of a core that the threads have used.
@@ -64,7 +72,13 @@ final class LoadPolicy {
 
     /** Returns the interval of the rounds as a multiple of the shortest. */
     int getIntervalFactor() {
-        return step.intervalFactor;
+        return Math.max(step.intervalFactor, hasSlowSyncs ? 2 : 1);
+    }
+
+    /** Takes the recent duration of a sync, as a share of the shortest interval. */
+    void addSyncSample(double syncShare) {
+        meanSyncShare += SYNC_SAMPLE_WEIGHT * (Math.min(syncShare, 2 * SLOW_SYNC_SHARE) - meanSyncShare);
+        hasSlowSyncs = meanSyncShare > (hasSlowSyncs ? FAST_SYNC_SHARE : SLOW_SYNC_SHARE);
     }
 
     /** Takes the load of the last {@code elapsedMicros}. One sample alone, such as a collector's phase, takes no step. */

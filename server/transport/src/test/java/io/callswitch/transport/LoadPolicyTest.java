@@ -52,6 +52,27 @@ class LoadPolicyTest {
         assertThat(policy.getIntervalFactor()).isEqualTo(1);
     }
 
+    @Test
+    void doublesTheShortestIntervalWhileSyncsAreSlow() {
+        addSamples(30, 0.1, 0.1);
+        addSyncSamples(30, 0.15);
+        addSyncSamples(2, 50);
+        assertThat(policy.getIntervalFactor()).as("after one stalled sync").isEqualTo(1);
+
+        addSyncSamples(30, 0.35);
+        addSyncSamples(30, 0.25);
+        assertThat(policy.getIntervalFactor()).isEqualTo(2);
+
+        addSyncSamples(30, 0.15);
+        assertThat(policy.getIntervalFactor()).isEqualTo(1);
+    }
+
+    private void addSyncSamples(int count, double syncShare) {
+        for (int index = 0; index < count; index++) {
+            policy.addSyncSample(syncShare);
+        }
+    }
+
     private void addSamples(int count, double parent, double loops) {
         for (int index = 0; index < count; index++) {
             policy.addSample(new LoadPolicy.Load(parent, loops), SAMPLE_MICROS);
