@@ -8,6 +8,7 @@ import io.callswitch.server.config.NodeConfig;
 import io.callswitch.server.config.NodeRole;
 import io.callswitch.server.monitoring.Logging;
 import io.callswitch.storage.WalStorage;
+import io.callswitch.transport.affinity.ThreadPinning;
 import io.callswitch.transport.disk.FileDisk;
 import io.callswitch.transport.disk.FileOperations;
 import java.io.IOException;
@@ -59,6 +60,9 @@ public final class NodeMain {
             DirectoryConverter.createDefault().convertDirectory(disk);
         }
         waitForFreeSpace(config.dataDir());
+        if (config.threads().pinEventLoops()) {
+            ThreadPinning.start();
+        }
         // This takes seconds, for which calls would wait after a crash of the whole cluster.
         CompletableFuture<Void> heapPrepared = CompletableFuture.runAsync(
                 HeapPages::prepareHeap, Thread.ofPlatform().name("heap-pages").daemon()::start);

@@ -37,6 +37,7 @@ import io.callswitch.server.monitoring.PrometheusMetrics;
 import io.callswitch.shard.admission.Admission;
 import io.callswitch.shard.admission.LoadMonitor;
 import io.callswitch.transport.EventLoopScheduler;
+import io.callswitch.transport.affinity.ThreadPinning;
 import io.callswitch.transport.disk.FileDisk;
 import io.callswitch.transport.peer.NetworkSettings;
 import io.callswitch.transport.peer.PeerNetwork;
@@ -287,6 +288,8 @@ final class NodeServer implements AutoCloseable {
                 "shard_threads",
                 "Threads that run the shards, or 0 while the core thread does.",
                 core::getChildThreadCount);
+        metrics.registerGauge(
+                "pinned_threads", "Event loops that have a CPU of their own.", ThreadPinning::getPinnedLoopCount);
         metrics.registerGauge(
                 "round_interval_seconds",
                 "The interval of the rounds while the node is busy.",

@@ -115,7 +115,7 @@ final class WarmUp {
                 /* allowPlaintext= */ false,
                 /* warmUpNewCluster= */ false,
                 new NodeConfig.Quotas(100, 100_000),
-                new NodeConfig.Threads(1, 2, Duration.ZERO),
+                new NodeConfig.Threads(1, 2, /* pinEventLoops= */ false, Duration.ZERO),
                 realConfig.logLevel(),
                 /* clusterSettings= */ Map.of(),
                 NodeSettings.createDefault());

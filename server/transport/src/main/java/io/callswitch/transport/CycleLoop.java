@@ -1,5 +1,6 @@
 package io.callswitch.transport;
 
+import io.callswitch.transport.affinity.ThreadPinning;
 import io.netty.channel.IoHandlerContext;
 import io.netty.channel.SingleThreadIoEventLoop;
 import io.netty.util.concurrent.FastThreadLocalThread;
@@ -85,6 +86,7 @@ final class CycleLoop extends SingleThreadIoEventLoop {
 
     @Override
     protected void run() {
+        ThreadPinning.registerEventLoop();
         takeOwnership();
         do {
             cycle.run();

@@ -1,5 +1,6 @@
 package io.callswitch.transport;
 
+import io.callswitch.transport.affinity.ThreadPinning;
 import io.netty.util.concurrent.FastThreadLocal;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.ForkJoinWorkerThread;
@@ -33,6 +34,11 @@ final class ParallelRunner implements AutoCloseable {
                 Math.max(1, threadCount - 1),
                 pool -> {
                     var thread = new ForkJoinWorkerThread(pool) {
+                        @Override
+                        protected void onStart() {
+                            ThreadPinning.resetCurrentThread();
+                        }
+
                         // An idle helper ends, and its thread-local values must release their native memory.
                         @Override
                         protected void onTermination(@Nullable Throwable failure) {

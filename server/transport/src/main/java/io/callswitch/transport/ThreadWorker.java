@@ -2,6 +2,7 @@ package io.callswitch.transport;
 
 import io.callswitch.runtime.Scheduler;
 import io.callswitch.runtime.Worker;
+import io.callswitch.transport.affinity.ThreadPinning;
 import io.netty.util.concurrent.FastThreadLocal;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -42,6 +43,7 @@ final class ThreadWorker implements Worker, AutoCloseable {
 
     /** As on an event loop, a thread-local value can release its native memory when the thread ends. */
     private static void runThread(Runnable task) {
+        ThreadPinning.resetCurrentThread();
         try {
             task.run();
         } finally {

@@ -1,6 +1,7 @@
 package io.callswitch.launcher;
 
 import io.callswitch.server.ProcessLifecycle;
+import io.callswitch.transport.affinity.ThreadPinning;
 import io.callswitch.transport.disk.FileOperations;
 import java.io.IOException;
 import java.io.RandomAccessFile;
@@ -106,6 +107,7 @@ public final class ChildProcess {
     }
 
     static Process startProcess(ProcessBuilder builder) {
+        ThreadPinning.resetCurrentThread();
         try {
             return builder.start();
         } catch (IOException exception) {

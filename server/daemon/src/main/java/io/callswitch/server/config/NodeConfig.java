@@ -112,6 +112,7 @@ public record NodeConfig(
                 new Threads(
                         Math.max(1, Runtime.getRuntime().availableProcessors() / 4),
                         Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4),
+                        /* pinEventLoops= */ true,
                         /* roundInterval= */ null),
                 "log_level",
                 Level.INFO,
@@ -241,9 +242,12 @@ public record NodeConfig(
         }
     }
 
-    /** The most threads for a gateway's clients and for a switch node's shards, and the interval of a busy node's rounds, which follows the load if it is null. */
+    /** The most threads for a gateway's clients and for a switch node's shards, whether a busy event loop gets a CPU of its own, and the interval of a busy node's rounds, which follows the load if it is null. */
     public record Threads(
-            int deliveryCount, int shardLoopCount, @Nullable Duration roundInterval) {
+            int deliveryCount,
+            int shardLoopCount,
+            boolean pinEventLoops,
+            @Nullable Duration roundInterval) {
         public Threads {
             checkRange(deliveryCount, 1, 256, "delivery_count");
             checkRange(shardLoopCount, 1, 64, "shard_loop_count");

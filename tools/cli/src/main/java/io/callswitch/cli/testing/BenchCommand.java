@@ -13,6 +13,7 @@ import io.callswitch.cli.support.CommandException;
 import io.callswitch.launcher.ClusterDirectory;
 import io.callswitch.launcher.ClusterPlan;
 import io.callswitch.launcher.TlsPlan;
+import io.callswitch.transport.affinity.ThreadPinning;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -180,6 +181,8 @@ public final class BenchCommand implements Callable<Integer> {
         output.checkFiles();
         JsonOutput.checkWritable(historyFile);
         JsonOutput.checkWritable(samplesFile);
+        // A consumer that the kernel queues behind its gateway would count as the cluster's latency.
+        ThreadPinning.start();
         BenchResult result = Bench.runWorkload(
                 options,
                 quiet
