@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.callswitch.protocol.Groups;
 import io.callswitch.replication.ReplicatedLog;
 import io.callswitch.testkit.LinkConditions;
+import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -55,6 +57,24 @@ class StallTest {
 
         assertThat(node.getReplication().getLogs()).noneMatch(ReplicatedLog::isLeader);
         assertThat(cluster.simulation.getNowMicros() - startMicros).isGreaterThan(2 * SECOND);
+    }
+
+    @Test
+    void shardsReturnToARestartedNodeAtAGrowingRate() {
+        var cluster = new TestCluster(1, 3, 192, NodeSettings.createDefault());
+        cluster.simulation.getMachine("switch-2").crash();
+        cluster.simulation.runFor(SECOND);
+        cluster.startNode("switch-2");
+        LongSupplier ledCount = () -> IntStream.range(0, 192)
+                .mapToObj(cluster.getNode("switch-1").getReplication()::getLeaderId)
+                .filter("switch-2"::equals)
+                .count();
+
+        cluster.simulation.runUntil(() -> ledCount.getAsLong() > 0, 10 * SECOND);
+        cluster.simulation.runFor(2 * SECOND);
+        assertThat(ledCount.getAsLong()).isBetween(6L, 12L);
+        cluster.simulation.runFor(6 * SECOND);
+        assertThat(ledCount.getAsLong()).isEqualTo(64);
     }
 
     private static void startDrain(TestCluster cluster, String nodeId) {

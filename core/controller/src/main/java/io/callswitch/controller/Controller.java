@@ -189,6 +189,11 @@ public final class Controller implements ClusterView {
         return local.isRefusingStreams();
     }
 
+    /** While {@code warmingUp}, the node leads only the groups that it wins by an election or that their leaders must give up. */
+    public void setWarmingUp(boolean warmingUp) {
+        local.setWarmingUp(warmingUp);
+    }
+
     /** Drains the node until its process ends, without storing that in the controller's state. */
     public void startStopping() {
         local.startStopping();

@@ -24,7 +24,7 @@ import java.util.stream.Stream;
 
 /** Gathers the inputs of the {@link LeadershipPolicy} for this node's groups, and carries out its decisions at a bounded rate. */
 final class LeadershipMover {
-    /** Returns leaderships gradually, so that a restarted node compiles its hot paths under a fraction of its load. */
+    /** Each transfer pauses its shard, and a join waits for both of its shards. */
     private static final int MAX_BALANCING_TRANSFERS_PER_TICK = 2;
 
     /** A new owner decodes every call and resends its directives, which delays its other shards. */
@@ -38,6 +38,7 @@ final class LeadershipMover {
     private final Map<Integer, List<String>> placedVoterIds = new HashMap<>();
     private final Map<Integer, Handoff> handoffs = new TreeMap<>();
     private Set<String> votingOnlyIds = Set.of();
+    private long lastHandoffMicros = Long.MIN_VALUE;
 
     /** The nodes as of the current pass, including the leaderships that it has assigned to them. */
     private final Map<String, Voter> votersById = new HashMap<>();
@@ -67,12 +68,12 @@ final class LeadershipMover {
         }
     }
 
-    /** Returns whether any leadership is moving. While {@code handingOff}, the node still serves its shards, so they move a few at a time. */
+    /** Returns whether a leadership has recently moved, so that more may follow. While {@code handingOff}, the node still serves its shards, so they move a few at a time. */
     boolean transferLeaderships(Symptoms symptoms, boolean handingOff, long nowMicros) {
         votersById.clear();
         int remainingHandoffs = handingOff ? MAX_CONCURRENT_HANDOFFS : Integer.MAX_VALUE;
         int remainingReturns = MAX_BALANCING_TRANSFERS_PER_TICK;
-        boolean moving = false;
+
         for (ReplicatedLog log : replication.getLogs()) {
             int groupId = log.getGroupId();
             if (!log.isLeader() || !placedVoterIds.containsKey(groupId) || isBestLeader(groupId)) {
@@ -87,7 +88,7 @@ final class LeadershipMover {
                 case BALANCE -> remainingReturns-- > 0;
             };
             if (admitted) {
-                moving = true;
+                lastHandoffMicros = nowMicros;
                 addLeadership(decision.successorIds().getFirst(), groupId);
                 handoffs.put(groupId, new Handoff(decision.successorIds().getFirst(), nowMicros));
                 // The log takes the first target that has not recently failed, and ignores the others.
@@ -97,7 +98,7 @@ final class LeadershipMover {
                 break;
             }
         }
-        return moving;
+        return lastHandoffMicros > nowMicros - reportTimeoutMicros;
     }
 
     /** Campaigns for the groups of a leader that is too slow to hand them off, if a majority of their voters agrees on that. */
@@ -184,7 +185,7 @@ final class LeadershipMover {
                 _ -> new Voter(
                         voterId,
                         peers.getAvailability(voterId),
-                        peers.isStable(voterId),
+                        peers.getReturnLimit(voterId),
                         measureLoad(voterId),
                         new Location(votingOnlyIds.contains(voterId), health.getMaxRoundTripMicros(voterId))));
     }

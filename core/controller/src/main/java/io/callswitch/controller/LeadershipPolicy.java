@@ -50,10 +50,10 @@ final class LeadershipPolicy {
     /** {@code maxRoundTripMicros} is the round trip to the node's most distant site, or 0 if that is unknown. */
     record Location(boolean votingOnly, long maxRoundTripMicros) {}
 
-    /** One voter. {@code stable} is true if its availability has not changed for the balance delay. */
-    record Voter(String nodeId, Availability availability, boolean stable, Load load, Location location) {
+    /** One voter. {@code returnLimit} is that of {@link PeerAvailability#getReturnLimit}. */
+    record Voter(String nodeId, Availability availability, int returnLimit, Load load, Location location) {
         Voter withLoad(Load newLoad) {
-            return new Voter(nodeId, availability, stable, newLoad, location);
+            return new Voter(nodeId, availability, returnLimit, newLoad, location);
         }
 
         boolean isVotingOnly() {
@@ -162,7 +162,7 @@ final class LeadershipPolicy {
         return voter.canServe(groupId)
                 && !voter.isVotingOnly()
                 && voter.availability().getReady()
-                && voter.stable()
+                && voter.returnLimit() > (Groups.isShard(groupId) ? voter.load().ledShardCount() : 0)
                 && voter.getHealth() == Health.HEALTHY
                 && (voter.hasCapacity(groupId)
                         || voter.load().utilization() < leader.load().utilization());

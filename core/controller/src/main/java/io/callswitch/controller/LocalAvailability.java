@@ -56,6 +56,7 @@ final class LocalAvailability {
 
     private boolean drained;
     private boolean diskLow;
+    private boolean warmingUp;
     private boolean stopping;
     private boolean handingOff;
     private boolean refusingStreams;
@@ -123,6 +124,10 @@ final class LocalAvailability {
         this.diskLow = diskLow;
     }
 
+    void setWarmingUp(boolean warmingUp) {
+        this.warmingUp = warmingUp;
+    }
+
     void startStopping() {
         stopping = true;
         updateAvailability();
@@ -152,6 +157,7 @@ final class LocalAvailability {
                 .setDraining(stopping || drained)
                 .setDegraded(health.getHealth() == Health.DEGRADED || diskLow)
                 .setRecovering(health.getHealth() == Health.RECOVERING)
+                .setWarmingUp(warmingUp)
                 .setLinkedSwitchCount(checkPublisherLinks(nowMicros))
                 .setOnline(SwitchMajority.isOnline(topology, replication::isReachable))
                 .setReady(skipsGroupScan

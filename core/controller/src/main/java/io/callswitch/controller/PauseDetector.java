@@ -13,8 +13,8 @@ import org.jspecify.annotations.Nullable;
  * the queued heartbeats date from before the pause, so only the reports of a later query show that it has caught up.
  */
 final class PauseDetector {
-    /** The silence after which other nodes consider this one unreachable, and confirm changes without waiting for it. */
-    private static final long MIN_PAUSE_MICROS = 500_000;
+    /** The shortest silence after which other nodes consider this one unreachable, and confirm changes without waiting for it. */
+    private static final long MIN_PAUSE_MICROS = 300_000;
 
     /** The pause in which a client can give up a request, and make a later change on another node. */
     private static final long LONG_PAUSE_MICROS = 2_000_000;

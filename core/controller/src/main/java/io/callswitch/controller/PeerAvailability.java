@@ -16,6 +16,8 @@ import java.util.function.Predicate;
 /** Exchanges availability with the other voters of this node's groups and between gateways, for handoffs. */
 final class PeerAvailability {
     private static final int EXPIRY_INTERVAL_COUNT = 3;
+    private static final long MAX_HANDOFF_MICROS = 1_000_000;
+    private static final double RETURN_DOUBLING_MICROS = 1_000_000;
 
     private final Environment environment;
     private final Replication replication;
@@ -69,8 +71,9 @@ final class PeerAvailability {
         long nowMicros = environment.scheduler().getMonotonicMicros();
         Observation previous = observations.get(nodeId);
         long firstMicros =
-                previous != null && previous.availability.equals(availability) ? previous.firstMicros : nowMicros;
-        observations.put(nodeId, new Observation(availability, firstMicros, nowMicros));
+                previous != null && previous.isContinuedBy(availability, nowMicros) ? previous.firstMicros : nowMicros;
+        long readyMicros = previous == null || previous.availability.getReady() ? nowMicros : previous.readyMicros;
+        observations.put(nodeId, new Observation(availability, firstMicros, nowMicros, readyMicros));
     }
 
     void forgetPeer(String nodeId) {
@@ -100,13 +103,27 @@ final class PeerAvailability {
         return isKnown(nodeId) && canServe(getAvailability(nodeId), groupId);
     }
 
-    /** Returns whether the peer's availability has been the same for long enough to take leaderships from a healthy node. */
-    boolean isStable(String nodeId) {
+    /**
+     * Returns how many shards the peer may lead by taking them from healthy nodes, or 0 if it may take no leadership. The limit doubles
+     * at intervals, so that a restarted process compiles its code under a small part of its load.
+     */
+    int getReturnLimit(String nodeId) {
         Observation observation = observations.get(nodeId);
-        return observation != null
-                && !isFlapping.test(nodeId)
-                && observation.lastMicros - observation.firstMicros >= settings.balanceDelayMicros();
+        if (observation == null || observation.availability.getWarmingUp() || isFlapping.test(nodeId)) {
+            return 0;
+        }
+        long stableMicros =
+                environment.scheduler().getMonotonicMicros() - observation.firstMicros - settings.balanceDelayMicros();
+        return stableMicros < 0 ? 0 : (int) Math.pow(2, 1 + stableMicros / RETURN_DOUBLING_MICROS);
     }
 
-    private record Observation(Availability availability, long firstMicros, long lastMicros) {}
+    /** The node has had {@code availability} since {@code firstMicros}. If it is not ready, {@code readyMicros} is when that began. */
+    private record Observation(Availability availability, long firstMicros, long lastMicros, long readyMicros) {
+        /** A node is briefly not ready in each handoff to it, which must not delay the next one. */
+        boolean isContinuedBy(Availability next, long nowMicros) {
+            return next.equals(
+                            availability.toBuilder().setReady(next.getReady()).build())
+                    && (availability.getReady() || nowMicros - readyMicros <= MAX_HANDOFF_MICROS);
+        }
+    }
 }

@@ -109,6 +109,10 @@ class LeadershipPolicyTest {
 
     private static Voter createVoter(String nodeId, Availability availability, double utilization) {
         return new Voter(
-                nodeId, availability, /* stable= */ true, new Load(utilization, 64, 192), new Location(false, 0));
+                nodeId,
+                availability,
+                /* returnLimit= */ Integer.MAX_VALUE,
+                new Load(utilization, 64, 192),
+                new Location(false, 0));
     }
 }

@@ -159,6 +159,29 @@ class SiteTest {
         cluster.waitForStatus(1, ControllerCluster::isBalanced);
     }
 
+    @Test
+    void returnsShardsToARestartedSiteAfterItsWarmUp() {
+        cluster = createCluster("east", "central", "west");
+        cluster.getMachine(1).losePower();
+        cluster.simulation.runFor(2_000_000);
+        cluster.startNode(1);
+        cluster.simulation.runFor(500_000);
+        cluster.controllers.get(1).setWarmingUp(true);
+        cluster.simulation.runFor(10_000_000);
+        assertThat(countLedShards(1)).isZero();
+
+        cluster.controllers.get(1).setWarmingUp(false);
+        cluster.simulation.runFor(2_500_000);
+        assertThat(countLedShards(1)).isPositive();
+        cluster.waitForStatus(1, ControllerCluster::isBalanced);
+    }
+
+    private long countLedShards(int number) {
+        return cluster.replications.get(number).getLogs().stream()
+                .filter(log -> Groups.isShard(log.getGroupId()) && log.isLeader())
+                .count();
+    }
+
     private static ControllerCluster createCluster(String... sites) {
         List<ClusterNode> nodes = PlacementPlannerTest.createNodes(sites);
         var created = new ControllerCluster(nodes, nodes.size());

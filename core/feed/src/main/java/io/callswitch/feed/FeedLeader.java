@@ -100,7 +100,10 @@ final class FeedLeader {
                     senderId, (int) message.getUnsentEntries(index), message.getUnsentEntries(index + 1));
         }
         if (hasAcceptedEntry) {
-            proposer.finishPublication(senderId, message.getRoundIntervalMicros());
+            proposer.finishPublication(
+                    senderId,
+                    message.getRoundIntervalMicros(),
+                    cluster.getSites().isDistant(senderId));
         }
         if (message.getReconciliationNeeded()) {
             reconciliation.requestStart();

@@ -96,6 +96,7 @@ public final class FeedReplica implements Feed {
         replication.addLeaderListener(groupId -> {
             if (groupId == Groups.FEED) {
                 forwarder.sendBatch();
+                resetAvailabilityIfIsolated();
             }
         });
         environment.scheduler().scheduleRepeating(STATUS_INTERVAL_MICROS, () -> {
@@ -302,14 +303,19 @@ public final class FeedReplica implements Feed {
         ReplicatedLog log = machine.getLog();
         if (log != null) {
             space.onTick(log, !isAvailable());
-            if (log.isIsolated()) {
-                availability.reset();
-            }
+            resetAvailabilityIfIsolated();
             availability.update(
                     log.isCaughtUp() && !getOffsets().needsBase(log.getTerm()) && machine.canAcceptEntries(),
                     store.isComplete() && !store.lacksOldestEvents());
             machine.onProposalsResumed();
             copier.copyMissingEvents();
+        }
+    }
+
+    private void resetAvailabilityIfIsolated() {
+        ReplicatedLog log = machine.getLog();
+        if (log != null && log.isIsolated()) {
+            availability.reset();
         }
     }
 

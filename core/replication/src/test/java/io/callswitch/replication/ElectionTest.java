@@ -92,11 +92,24 @@ class ElectionTest {
         }
         assertThat(scenario.getCount("elections")).isEqualTo(1);
 
-        scenario.simulation.runFor(10 * SECOND);
+        scenario.simulation.runFor(40 * SECOND);
         scenario.getMachine("a").pause();
-        scenario.simulation.runFor(600_000);
+        scenario.simulation.runFor(320_000);
 
         assertThat(scenario.getCount("elections")).isEqualTo(2);
+    }
+
+    @Test
+    void remembersRarePausesOfALongRunningLeader() {
+        scenario.simulation.runFor(300 * SECOND);
+        for (long pauseMicros : List.of(195_000L, 280_000L, 400_000L, 500_000L, 500_000L)) {
+            scenario.getMachine("a").pause();
+            scenario.simulation.runFor(pauseMicros);
+            scenario.getMachine("a").resume();
+            scenario.simulation.runFor(60 * SECOND);
+        }
+
+        assertThat(scenario.getCount("elections")).isEqualTo(1);
     }
 
     @Test

@@ -30,15 +30,18 @@ final class Scenario {
     private final Map<String, HashingStateMachine> stateMachines = new HashMap<>();
 
     Scenario(long seed, List<String> nodeIds) {
+        this(seed, nodeIds, ReplicationSettings.createSmall(), StorageSettings.createSmall());
+    }
+
+    Scenario(long seed, List<String> nodeIds, ReplicationSettings settings, StorageSettings storageSettings) {
         simulation = new Simulation(seed);
         network = simulation.getNetwork();
         network.addInterceptor(invariants);
-        cluster = new ReplicationCluster(
-                simulation, nodeIds, ReplicationSettings.createSmall(), StorageSettings.createSmall(), node -> log -> {
-                    var stateMachine = new HashingStateMachine(node.getId(), log, invariants);
-                    stateMachines.put(node.getId() + "/" + log.getGroupId(), stateMachine);
-                    return stateMachine;
-                });
+        cluster = new ReplicationCluster(simulation, nodeIds, settings, storageSettings, node -> log -> {
+            var stateMachine = new HashingStateMachine(node.getId(), log, invariants);
+            stateMachines.put(node.getId() + "/" + log.getGroupId(), stateMachine);
+            return stateMachine;
+        });
     }
 
     /** Starts group 0 on the voters a, b and c, led by a, with the learner d. */

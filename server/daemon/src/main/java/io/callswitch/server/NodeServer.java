@@ -164,6 +164,7 @@ final class NodeServer implements AutoCloseable {
 
     private void setWarm(boolean warm) {
         this.warm = warm;
+        core.execute(() -> node.getController().setWarmingUp(!warm));
         Gateway gateway = node.getGateway();
         if (gateway != null) {
             gateway.setWarmingUp(!warm);

@@ -121,6 +121,23 @@ class SiteScenariosTest {
         }
     }
 
+    /** Until then, it holds the requests of its site's clients for the shards of which it has no replica. */
+    @Test
+    void partitionedSiteGoesOfflineAfterTwoShortTimeouts() {
+        ClusterLayout layout =
+                ClusterLayout.createDefault().addNodes(6, ClusterLayout.SWITCH).withThreeSites(30_000, 45_000, 70_000);
+        try (var scenario = new Scenario(1, layout)) {
+            scenario.simulation.runFor(20_000_000);
+
+            scenario.cluster.getSites().getLinks(EAST).forEach(SiteLink::cut);
+            scenario.simulation.runFor(800_000);
+
+            assertThat(scenario.cluster.getNodes(Role.SWITCH))
+                    .allMatch(node -> node.findNode().getController().isOnline()
+                            != node.getSite().equals(EAST));
+        }
+    }
+
     /** Returns the time from each of several events until the first replica of the feed has applied it. */
     private static List<Long> measureFeedDelays(Scenario scenario, String callId) {
         List<Long> delaysMicros = new ArrayList<>();

@@ -37,7 +37,9 @@ final class Baselines {
             return delayMicros;
         }
         // A queue forms only near saturation, so neighbors with no delay may have little less load than this node.
-        double neighborUtilization = getUpperMedian(references, HealthProbe::getMaxUtilization);
+        // Their delivery threads say nothing of their capacity to lead the feed.
+        double neighborUtilization =
+                getUpperMedian(references, ofStreams ? HealthProbe::getMaxUtilization : HealthProbe::getUtilization);
         if (neighborUtilization >= SATURATED_UTILIZATION && !ofStreams) {
             return Long.MAX_VALUE;
         }

@@ -39,6 +39,13 @@ class BaselinesTest {
     }
 
     @Test
+    void starvedFeedLeaderIsSlowBesideNeighborsWhoseDeliveryThreadsAreBusy() {
+        HealthProbe neighbor = createProbe(0.2f).setMaxUtilization(0.8f).build();
+
+        assertThat(judgeNode(100, 1, List.of(neighbor, neighbor))).isEqualTo(Health.DEGRADED);
+    }
+
+    @Test
     void neighborWhoseWorkHasMovedIsTheReferenceOnlyIfThereIsNoOther() {
         HealthProbe idle = createProbe(0).setAvoidsWork(true).build();
         assertThat(judgeNode(
@@ -48,7 +55,10 @@ class BaselinesTest {
     }
 
     private static HealthProbe.Builder createProbe(float utilization) {
-        return HealthProbe.newBuilder().setPeakDelayMicros(7_000).setMaxUtilization(utilization);
+        return HealthProbe.newBuilder()
+                .setPeakDelayMicros(7_000)
+                .setUtilization(utilization)
+                .setMaxUtilization(utilization);
     }
 
     private static Health judgeNode(long delayMillis, double utilization, List<HealthProbe> neighbors) {

@@ -85,8 +85,8 @@ public final class EntryProposer {
         openEntry.addShardEntry(entry);
     }
 
-    public void finishPublication(String senderId, long senderRoundMicros) {
-        gatherer.onPublication(senderId, senderRoundMicros);
+    public void finishPublication(String senderId, long senderRoundMicros, boolean distant) {
+        gatherer.onPublication(senderId, senderRoundMicros, distant);
         proposal.requestRun();
     }
 

@@ -37,6 +37,9 @@ final class RoundGatherer {
     private int latePublisherCount;
 
     private boolean lateRoundComplete;
+    /** A distant node's publications arrive at another phase of the round, so a longer wait would not gather them. */
+    private int nearPublisherCount;
+
     private Scheduler.@Nullable Timer timer;
     private long timerDeadlineMicros;
 
@@ -53,10 +56,11 @@ final class RoundGatherer {
     }
 
     /** Records that the next entry has events from {@code nodeId}. */
-    void onPublication(String nodeId, long nodeRoundMicros) {
+    void onPublication(String nodeId, long nodeRoundMicros, boolean distant) {
         long nowMicros = scheduler.getMonotonicMicros();
         Publisher publisher = publishersByNodeId.computeIfAbsent(nodeId, _ -> new Publisher());
         publisher.roundMicros = nodeRoundMicros;
+        publisher.distant = distant;
         roundMicros = Math.max(roundMicros, nodeRoundMicros);
         boolean consecutive = nowMicros - publisher.lastArrivalMicros < getMaxIdleMicros();
         publisher.consecutiveCount = consecutive ? publisher.consecutiveCount + 1 : 1;
@@ -74,9 +78,8 @@ final class RoundGatherer {
     /** Returns whether the caller must close its entry, which is not empty, now. If not, the timeout handler will run. */
     boolean pollEntryDue() {
         long nowMicros = scheduler.getMonotonicMicros();
-        long waitMicros = roundMicros
-                * Math.clamp(publishersByNodeId.size(), MIN_WAIT_NODE_COUNT, MAX_WAIT_NODE_COUNT)
-                / WAIT_DIVISOR;
+        long waitMicros =
+                roundMicros * Math.clamp(nearPublisherCount, MIN_WAIT_NODE_COUNT, MAX_WAIT_NODE_COUNT) / WAIT_DIVISOR;
         // The second term bounds the rate of entries where rounds are not aligned. It is under a round, so that the
         // phase recovers.
         long deadlineMicros = hasEvents
@@ -98,6 +101,7 @@ final class RoundGatherer {
         cancelTimer();
         lastEntryMicros = scheduler.getMonotonicMicros();
         latePublisherCount = 0;
+        nearPublisherCount = 0;
         long longestRoundMicros = minRoundMicros;
         for (var publishers = publishersByNodeId.values().iterator(); publishers.hasNext(); ) {
             Publisher publisher = publishers.next();
@@ -107,6 +111,7 @@ final class RoundGatherer {
                 publishers.remove();
             } else {
                 longestRoundMicros = Math.max(longestRoundMicros, publisher.roundMicros);
+                nearPublisherCount += publisher.distant ? 0 : 1;
             }
         }
         roundMicros = longestRoundMicros;
@@ -148,5 +153,6 @@ final class RoundGatherer {
         long lastArrivalMicros;
         long consecutiveCount;
         boolean late;
+        boolean distant;
     }
 }

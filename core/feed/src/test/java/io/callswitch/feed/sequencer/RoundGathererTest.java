@@ -98,6 +98,18 @@ class RoundGathererTest {
         assertThat(entryTimes).endsWith(9 * ROUND + 1900, 10 * ROUND + 1900);
     }
 
+    @Test
+    void distantNodesDoNotLengthenTheWait() {
+        for (long time = 0; time <= 10 * ROUND; time += ROUND) {
+            publish("a", time);
+            for (int number = 0; number < 8; number++) {
+                publish("distant-" + number, time + 1900);
+            }
+        }
+
+        assertThat(entryTimes).contains(10 * ROUND + ROUND / 6);
+    }
+
     private void runBusyRounds() {
         for (long time = -10 * ROUND; time < 0; time += ROUND) {
             publish("a", time);
@@ -109,7 +121,7 @@ class RoundGathererTest {
 
     private void publish(String nodeId, long time) {
         timers.advanceTo(time);
-        gatherer.onPublication(nodeId, nodeRound);
+        gatherer.onPublication(nodeId, nodeRound, nodeId.startsWith("distant"));
         closeEntryIfDue();
     }
 

@@ -9,13 +9,17 @@ import io.callswitch.runtime.Network;
 import io.callswitch.runtime.Scheduler;
 import java.util.Collection;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Node-level heartbeats and failure detection. Voters of a common group exchange a heartbeat on every tick, and all
- * other nodes less often. Each side requests an interval, and both use the shorter one. Timeouts are counted in local
- * ticks, so a local pause of any length counts as one tick.
+ * other nodes less often. Each side requests an interval, and both use the shorter one. Each peer has a
+ * {@link FailureDetector}, which runs on the {@link TickClock}.
+ *
+ * <p>A voter's timeout may mean that this node or its site is cut off. The node then requests fast heartbeats from all others for a
+ * second, so that it knows the extent of the failure one short timeout later.
  */
 public final class Liveness implements Network.ConnectionListener {
     private static final Logger LOGGER = LoggerFactory.getLogger(Liveness.class);
@@ -23,16 +27,12 @@ public final class Liveness implements Network.ConnectionListener {
     /** The slow interval grows with the cluster, which keeps the cost of an idle node constant. */
     private static final int MAX_SLOW_HEARTBEATS_PER_TICK = 8;
 
-    private static final int MISSED_HEARTBEAT_LIMIT = 3;
-
-    /** A peer that was late but did not fail is probably overloaded, and an election would add to its load. */
-    private static final int TIMEOUT_EXTENSION_TICKS = 3;
-
-    private static final int EXTENSION_DURATION_TICKS = 100;
+    private static final int FAST_TICKS_AFTER_TIMEOUT = 12;
 
     private final String localNodeId;
     private final Scheduler scheduler;
     private final Timing timing;
+    private final TickClock clock;
     private final PeerTable peers;
     private final PeerOutbox outbox;
     private final LeaderDirectory directory;
@@ -40,7 +40,9 @@ public final class Liveness implements Network.ConnectionListener {
     private final long incarnation;
     private long sequence;
     private int slowIntervalTicks;
+    private int remainingFastTicks;
     private long timeoutCount;
+    private Scheduler.@Nullable Timer deadlineTimer;
 
     /** A local group. Time-critical learners exchange heartbeats with the voters as often as those do. */
     public record Group(List<GroupMember> members, boolean hasTimeCriticalLearners) {}
@@ -55,6 +57,7 @@ public final class Liveness implements Network.ConnectionListener {
         this.localNodeId = environment.nodeId();
         this.scheduler = environment.scheduler();
         this.timing = timing;
+        this.clock = new TickClock(scheduler, timing.tickMicros());
         this.peers = peers;
         this.outbox = outbox;
         this.directory = directory;
@@ -62,6 +65,12 @@ public final class Liveness implements Network.ConnectionListener {
         this.incarnation = environment.scheduler().getRandom().nextLong() | 1;
         this.slowIntervalTicks = timing.slowHeartbeatTicks();
         environment.metrics().registerCounter("peer_timeouts", "Peers whose heartbeats timed out.", () -> timeoutCount);
+        environment
+                .metrics()
+                .registerGauge(
+                        "peer_timeout_seconds",
+                        "The longest current timeout of another voter.",
+                        this::getMaxVoterTimeoutSeconds);
     }
 
     public void setClusterNodes(Collection<String> nodeIds) {
@@ -129,21 +138,12 @@ public final class Liveness implements Network.ConnectionListener {
     }
 
     void onTick() {
+        clock.onTick();
+        if (remainingFastTicks > 0 && --remainingFastTicks == 0) {
+            peers.getPeers().forEach(this::updateInterval);
+        }
+        checkDeadlines();
         for (Peer peer : peers.getPeers()) {
-            int timeoutTicks = Math.max(timing.failureTicks(), MISSED_HEARTBEAT_LIMIT * peer.intervalTicks + 1);
-            if (peer.extendedTimeoutTicks > 0) {
-                peer.extendedTimeoutTicks--;
-                timeoutTicks += TIMEOUT_EXTENSION_TICKS;
-            }
-            if (peer.hasRecentHeartbeat && ++peer.ticksSinceMessage >= timeoutTicks) {
-                timeoutCount++;
-                LOGGER.warn(
-                        "{} has received no heartbeat from {} for {} ticks",
-                        localNodeId,
-                        peer.getNodeId(),
-                        timeoutTicks);
-                markUnreachable(peer);
-            }
             if (peer.intervalTicks > 0 && --peer.ticksUntilHeartbeat <= 0) {
                 peer.ticksUntilHeartbeat = peer.intervalTicks;
                 outbox.sendHeartbeat(peer);
@@ -152,10 +152,7 @@ public final class Liveness implements Network.ConnectionListener {
     }
 
     void onBatchReceived(Peer peer) {
-        if (peer.hasRecentHeartbeat && peer.ticksSinceMessage > peer.intervalTicks + 1) {
-            peer.extendedTimeoutTicks = EXTENSION_DURATION_TICKS;
-        }
-        peer.ticksSinceMessage = 0;
+        peer.detector.recordMessage(clock.getMicros());
     }
 
     Heartbeat.Builder createHeartbeat(Peer peer) {
@@ -189,8 +186,13 @@ public final class Liveness implements Network.ConnectionListener {
             outbox.discardMessages(peer);
             directory.replaceAnnouncement(peer, Announcement.getDefaultInstance());
         }
+        if (changed) {
+            peer.detector = new FailureDetector(clock.getMicros());
+        } else if (peer.intervalTicks > 0) {
+            peer.detector.recordHeartbeat(getIntervalMicros(peer), clock.getMicros());
+        }
         if (!peer.hasRecentHeartbeat) {
-            peer.ticksSinceMessage = 0;
+            peer.detector.restartTimeout(clock.getMicros());
             outbox.sendHeartbeat(peer);
         }
         peer.hasRecentHeartbeat = true;
@@ -209,6 +211,52 @@ public final class Liveness implements Network.ConnectionListener {
             changeListener.run();
         }
         return peer.acknowledgesLocalNode;
+    }
+
+    /** Times out the peers whose deadlines have passed, and runs again at a deadline that precedes the next tick. */
+    private void checkDeadlines() {
+        long nowMicros = clock.getMicros();
+        long nextDeadlineMicros = clock.getLimitMicros();
+        for (Peer peer : peers.getPeers()) {
+            if (!peer.hasRecentHeartbeat) {
+                continue;
+            }
+            long deadlineMicros = peer.detector.getDeadlineMicros(getIntervalMicros(peer));
+            if (deadlineMicros > nowMicros) {
+                nextDeadlineMicros = Math.min(nextDeadlineMicros, deadlineMicros);
+            } else {
+                timeoutCount++;
+                LOGGER.warn(
+                        "{} has received no heartbeat from {} for {} ms",
+                        localNodeId,
+                        peer.getNodeId(),
+                        peer.detector.getTimeoutMicros(getIntervalMicros(peer)) / 1000);
+                markUnreachable(peer);
+                if (peer.needsFastHeartbeats && remainingFastTicks == 0) {
+                    remainingFastTicks = FAST_TICKS_AFTER_TIMEOUT;
+                    peers.getPeers().forEach(this::updateInterval);
+                }
+            }
+        }
+        if (deadlineTimer != null) {
+            deadlineTimer.cancel();
+        }
+        deadlineTimer = nextDeadlineMicros < clock.getLimitMicros()
+                ? scheduler.schedule(nextDeadlineMicros - nowMicros, this::checkDeadlines)
+                : null;
+    }
+
+    private long getIntervalMicros(Peer peer) {
+        return Math.max(1, peer.intervalTicks) * timing.tickMicros();
+    }
+
+    private double getMaxVoterTimeoutSeconds() {
+        return peers.getPeers().stream()
+                        .filter(peer -> peer.reachable && peer.needsFastHeartbeats)
+                        .mapToLong(peer -> peer.detector.getTimeoutMicros(getIntervalMicros(peer)))
+                        .max()
+                        .orElse(0)
+                / 1e6;
     }
 
     private void markUnreachable(Peer peer) {
@@ -235,7 +283,7 @@ public final class Liveness implements Network.ConnectionListener {
     }
 
     private int getRequiredIntervalTicks(Peer peer) {
-        if (peer.needsFastHeartbeats) {
+        if (peer.needsFastHeartbeats || (remainingFastTicks > 0 && peer.clusterNode)) {
             return 1;
         }
         return peer.clusterNode || !peer.memberStorageIds.isEmpty() ? slowIntervalTicks : 0;
@@ -247,7 +295,7 @@ public final class Liveness implements Network.ConnectionListener {
         int intervalTicks = required == 0 || requested == 0 ? required + requested : Math.min(required, requested);
         if (intervalTicks != peer.intervalTicks && intervalTicks > 0) {
             // The peer has not learned the new interval yet, so its timeout restarts.
-            peer.ticksSinceMessage = 0;
+            peer.detector.restartTimeout(clock.getMicros());
             // The offset spreads the slow heartbeats over the ticks of their interval.
             peer.ticksUntilHeartbeat = 1 + Math.floorMod(peer.getNodeId().hashCode(), intervalTicks);
             outbox.sendHeartbeat(peer);

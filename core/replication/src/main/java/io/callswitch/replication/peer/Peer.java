@@ -40,8 +40,7 @@ public final class Peer {
     boolean hasRecentHeartbeat;
     boolean reachable;
     int intervalTicks;
-    int ticksSinceMessage;
-    int extendedTimeoutTicks;
+    FailureDetector detector = new FailureDetector(0);
     int ticksUntilHeartbeat;
     int sessionNumber;
 

@@ -47,6 +47,11 @@ public final class AppendSender {
             return false;
         }
 
+        /** Returns whether the next entries count toward the {@link CatchUpBudget}. */
+        default boolean isRateLimited() {
+            return false;
+        }
+
         default void onAppendAdded(Append append) {}
     }
 
@@ -170,6 +175,10 @@ public final class AppendSender {
                 && progress.getInFlightBytes() < node.settings.flow().maxInFlightBytes()
                 && !progress.isRefusing()
                 && !reading) {
+            if (isOverBudget()) {
+                // The next proposal, reply or tick flushes again.
+                return;
+            }
             boolean congested = !node.outbox.isWritable(peer);
             if (congested && progress.getInFlightBytes() > 0) {
                 group.requestRetry();
@@ -182,6 +191,10 @@ public final class AppendSender {
         }
     }
 
+    private boolean isOverBudget() {
+        return source.isRateLimited() && !node.catchUpBudget.hasCapacity();
+    }
+
     private void sendEntriesFromDisk(Runnable completion) {
         long firstIndex = progress.getSentIndex() + 1;
         Runnable finish = () -> {
@@ -189,7 +202,7 @@ public final class AppendSender {
             group.requestFlush();
             completion.run();
         };
-        if (!isReachable() || needsSnapshot() || firstIndex > log.getLastIndex()) {
+        if (!isReachable() || needsSnapshot() || firstIndex > log.getLastIndex() || isOverBudget()) {
             finish.run();
             return;
         }
@@ -226,6 +239,9 @@ public final class AppendSender {
             entry = entryCount < availableCount && byteCount < maxBytes
                     ? entryByIndex.apply(firstIndex + entryCount)
                     : null;
+        }
+        if (source.isRateLimited()) {
+            node.catchUpBudget.takeBytes(byteCount);
         }
         onAppendSent(entryCount, byteCount);
         node.outbox.sendBatchIfFull(peer);

@@ -24,6 +24,8 @@ import java.util.function.Consumer;
  * without them.
  */
 final class Leader implements Role {
+    private static final int COMMIT_STALL_TICKS = 3;
+
     private final Replica replica;
     private final GroupContext group;
     private final NodeContext node;
@@ -55,6 +57,7 @@ final class Leader implements Role {
     /** A tick older than {@code recentCommitIndex}, because a learner with a relay reports only once a tick. */
     private long relayedCommitIndex;
 
+    private int ticksWithoutCommit;
     private boolean established;
     private boolean proposalsPaused;
     private boolean closed;
@@ -101,6 +104,7 @@ final class Leader implements Role {
         unappliedBytes += log.appendProposal(payload);
         long index = log.getLastIndex();
         router.addProposedBytes(payload.size());
+        node.catchUpBudget.addProposedBytes(payload.size());
         if (index == releasedIndex + 1) {
             pacing.scheduleRelease(this::releaseEntries);
         }
@@ -149,6 +153,13 @@ final class Leader implements Role {
     long getConditionalCommitIndex() {
         boolean pairIsMajority = replicators.getVoters().size() <= 2 && log.getMembersIndex() <= log.getCommitIndex();
         return pairIsMajority && established ? syncedIndex : 0;
+    }
+
+    /** Returns whether the voters other than {@code storageId} are a majority that keeps committing. */
+    boolean commitsWithout(long storageId) {
+        return ticksWithoutCommit < COMMIT_STALL_TICKS
+                && log.getMembers()
+                        .hasMajority(member -> member.getStorageId() != storageId && node.isReachable(member));
     }
 
     long getReleasedIndex() {
@@ -235,6 +246,8 @@ final class Leader implements Role {
             stepDown(Counter.QUORUM_LOSSES);
             return true;
         }
+        boolean waiting = log.getCommitIndex() == previousTickCommitIndex && log.getCommitIndex() < releasedIndex;
+        ticksWithoutCommit = waiting ? ticksWithoutCommit + 1 : 0;
         relayedCommitIndex = recentCommitIndex;
         recentCommitIndex = previousTickCommitIndex;
         previousTickCommitIndex = log.getCommitIndex();

@@ -32,6 +32,7 @@ public final class NodeContext {
     final JobQueue snapshotJobs;
     final JobQueue snapshotTransfers;
     final JobQueue catchUpReads;
+    final CatchUpBudget catchUpBudget;
 
     int replicaCount;
 
@@ -57,6 +58,7 @@ public final class NodeContext {
         this.snapshotJobs = new JobQueue(scheduler, 1, settings.snapshots().spacingMicros());
         this.snapshotTransfers = new JobQueue(scheduler, MAX_SNAPSHOT_TRANSFERS, 0);
         this.catchUpReads = new JobQueue(scheduler, MAX_CATCH_UP_READS, 0);
+        this.catchUpBudget = new CatchUpBudget(scheduler);
         for (Counter counter : Counter.values()) {
             environment
                     .metrics()

@@ -167,6 +167,16 @@ public final class Replicator implements AppendSender.Source {
         return voter ? leader.getConditionalCommitIndex() : 0;
     }
 
+    /** Only a distant voter for which no commit waits is limited. */
+    @Override
+    public boolean isRateLimited() {
+
+        return voter
+                && progress.getSentIndex() < group.getLog().getCommitIndex()
+                && group.getNode().peers.getSites().isDistant(getPeer().getNodeId())
+                && leader.commitsWithout(getStorageId());
+    }
+
     @Override
     public boolean hasPromptEntry() {
         return leader.hasPromptEntry();

@@ -14,6 +14,8 @@ final class SnapshotSender {
     /** The ticks without progress after which the transfer gives its slot to the next one. */
     private static final int TIMEOUT_TICKS = 20;
 
+    private static final long BUDGET_RETRY_MICROS = 20_000;
+
     private final GroupContext group;
     private final Replicator replicator;
     private final NodeContext node;
@@ -94,6 +96,14 @@ final class SnapshotSender {
             return;
         }
         int length = Math.min(maxBytes, content.size() - confirmedBytes);
+        if (length > 0 && replicator.isRateLimited()) {
+            if (!node.catchUpBudget.hasCapacity()) {
+                stalledTicks = 0;
+                node.scheduler.schedule(BUDGET_RETRY_MICROS, () -> sendChunk(maxBytes));
+                return;
+            }
+            node.catchUpBudget.takeBytes(length);
+        }
         var chunk = SnapshotChunk.newBuilder()
                 .setTransferId(transferId)
                 .setIndex(header.index())

@@ -78,8 +78,8 @@ public final class Consumers {
         consumer.start();
         if (!monitoring && gateways.endpoints().size() > 1) {
             monitoring = true;
-            gateways.endpoints().forEach(gateway -> scheduleLivenessCheck(gateway, System.nanoTime()));
             gateways.endpoints().forEach(gateway -> scheduleDelayCheck(gateway, FIRST_ANSWER_CHECK_COUNT));
+            gateways.endpoints().forEach(this::restartLivenessChecks);
             scheduleSiteCheck(policy.hedgeDelay());
         }
         return consumer;
@@ -168,23 +168,31 @@ public final class Consumers {
         }));
     }
 
-    private void scheduleLivenessCheck(Endpoint gateway, long startNanos) {
+    private void restartLivenessChecks(Endpoint gateway) {
+        long nowNanos = System.nanoTime();
+        scheduleLivenessCheck(gateway, nowNanos, nowNanos);
+    }
+
+    /** A short silence starts a probe, but an idle gateway gets only one in half of the failover timeout. */
+    private void scheduleLivenessCheck(Endpoint gateway, long startNanos, long lastProbeNanos) {
         if (!closed) {
+            long nowNanos = System.nanoTime();
+            long timeoutNanos = policy.hedgeDelay().toNanos();
+            long delayNanos =
+                    Math.max(startNanos - nowNanos + timeoutNanos / 8, lastProbeNanos - nowNanos + timeoutNanos / 2);
             requests.getEventLoop()
                     .schedule(
-                            () -> checkLiveness(gateway, startNanos),
-                            startNanos + policy.hedgeDelay().toNanos() / 2 - System.nanoTime(),
-                            TimeUnit.NANOSECONDS);
+                            () -> checkLiveness(gateway, startNanos, lastProbeNanos), delayNanos, TimeUnit.NANOSECONDS);
         }
     }
 
-    private void checkLiveness(Endpoint gateway, long startNanos) {
+    private void checkLiveness(Endpoint gateway, long startNanos, long lastProbeNanos) {
         if (gateway.hasProgressedSince(startNanos)) {
-            scheduleLivenessCheck(gateway, gateway.getLastProgressNanos());
+            scheduleLivenessCheck(gateway, gateway.getLastProgressNanos(), lastProbeNanos);
             return;
         }
         if (!isInUse(gateway)) {
-            scheduleLivenessCheck(gateway, System.nanoTime());
+            restartLivenessChecks(gateway);
             return;
         }
         Duration probeTimeout = policy.hedgeDelay().multipliedBy(3).dividedBy(4);
@@ -195,7 +203,7 @@ public final class Consumers {
                     running.forEach(consumer -> consumer.failOverFrom(gateway));
                 }
             }
-            scheduleLivenessCheck(gateway, System.nanoTime());
+            restartLivenessChecks(gateway);
         });
     }
 }
