@@ -56,7 +56,8 @@ async function checkScenario(submitRequest: (submission: Submission) => Promise<
   assert.deepEqual(new Set(submissions.flatMap(({ signal }) => signal?.type ?? [])), listTypes("Signal"));
   for (const type of listTypes("CallEvent")) {
     // No command causes these types, which need the loss of several disks, the outage of a trunk, or an adapter.
-    if (!["call.resynchronized", "bill.corrected", "leg.media_changed"].includes(type)) await stream.waitForMessage({ type });
+    if (!["call.resynchronized", "bill.corrected", "leg.media_changed"].includes(type))
+      await stream.waitForMessage({ type });
   }
   for (const { command } of submissions) if (command) await stream.waitForMessage({ request_id: command.request_id });
 }
