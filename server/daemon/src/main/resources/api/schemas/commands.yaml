@@ -29,6 +29,10 @@ CreateCallCommand:
         attributes: {$ref: '#/components/schemas/Attributes'}
         interaction_id: {$ref: '#/components/schemas/Name'}
         max_duration_ms: {$ref: '#/components/schemas/TimeoutMs'}
+        trunk_instance:
+          description: With `incoming` only, the instance of the trunk that has the phone. A retry may name another, with no effect.
+          type: string
+          pattern: '^[0-9a-f]{16}$'
 DialCommand:
   description: Adds an outbound leg to the call.
   allOf:

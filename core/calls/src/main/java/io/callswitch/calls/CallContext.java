@@ -32,6 +32,11 @@ public interface CallContext {
         return false;
     }
 
+    /** Returns the {@code instance_id} of a new leg of {@code trunk}. {@code requestedId} is 0 unless the command names an instance. */
+    default long selectInstance(String trunk, long requestedId) {
+        return requestedId;
+    }
+
     /** Returns whether events and states may have the fields of format 4. */
     default boolean canWriteFormat4() {
         return true;

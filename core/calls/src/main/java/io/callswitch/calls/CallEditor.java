@@ -33,6 +33,7 @@ public final class CallEditor {
     private long partiesWatermarkMicros;
     private long overtakenHangupMicros = Long.MAX_VALUE;
     private boolean endsLostLegs;
+    private @Nullable String movedLegId;
     private @Nullable EndTime releaseCause;
     private @Nullable EndTime stayEnd;
     /** Never shrinks, so an agent who leaves receives the rest of the action, including {@code call.ended}. */
@@ -52,6 +53,10 @@ public final class CallEditor {
 
     public long getNowMicros() {
         return transition.getNowMicros();
+    }
+
+    public CallContext getContext() {
+        return transition.getContext();
     }
 
     public boolean canWriteFormat4() {
@@ -193,6 +198,12 @@ public final class CallEditor {
         call = CallReducer.skipSignal(call, leg, signalSequence, correction, patch);
     }
 
+    /** Changes the instance of {@code leg}, which gets the leg's directive. No read shows that, so no event describes it. */
+    public void changeInstance(WireLeg leg, Consumer<LegPatch> change) {
+        skipSignal(leg, leg.getLastSignalSequence(), change);
+        movedLegId = leg.getLegId();
+    }
+
     /** Makes the bill of {@code legId} an estimate. No read shows that, so no event describes it. */
     public void markHoldsIncomplete(String legId) {
         WireLeg leg = Calls.requireLeg(call, legId);
@@ -212,6 +223,9 @@ public final class CallEditor {
         boolean replaced = created || !call.isActive();
         boolean deadlineChanged = replaced;
         Directives.collectChanges(initialCall, call, events, directives);
+        if (movedLegId != null) {
+            Directives.collectOne(call, movedLegId, directives);
+        }
         for (int index = 0; index < events.size(); index++) {
             deadlineChanged = deadlineChanged || CallReducer.mayChangeDeadline(call, events.get(index));
         }

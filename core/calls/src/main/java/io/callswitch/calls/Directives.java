@@ -2,6 +2,7 @@ package io.callswitch.calls;
 
 import com.google.protobuf.ByteString;
 import io.callswitch.calls.encoding.DirectiveWriter;
+import io.callswitch.protocol.InstanceKey;
 import io.callswitch.protocol.Trunks;
 import io.callswitch.protocol.proto.CallState;
 import io.callswitch.protocol.proto.Directive;
@@ -42,7 +43,8 @@ public final class Directives {
         for (WireLeg leg : call.getLegs()) {
             if (!leg.hasTrunk(Trunks.MANUAL)) {
                 directives.add(new LegDirective(
-                        leg.getTrunk(),
+                        leg.getInstance(),
+                        leg.getEpoch(),
                         leg.getLegId(),
                         call.getNumber(),
                         call.getDirectiveVersion(),
@@ -91,7 +93,9 @@ public final class Directives {
             WireEvent event = events.get(index);
             if (changesAllLegs(event)) {
                 allLegsChanged = true;
-            } else if (!peersChanged || event.getType() == EventType.LEG_HANGUP) {
+            } else if (event.getType() == EventType.LEG_HANGUP) {
+                collectRelease(previousCall, call, event, directives);
+            } else if (!peersChanged) {
                 collectLegChange(call, event, directives);
             }
         }
@@ -133,14 +137,13 @@ public final class Directives {
                     GATHER_STARTED,
                     GATHER_FINISHED,
                     MASKING_STOPPED -> collectOne(call, event.getLegId(), directives);
-            case LEG_HANGUP -> collectRelease(call, event, directives);
             default -> {}
         }
     }
 
     private static void collectLeg(WireCall call, WireLeg leg, String legId, List<LegDirective> directives) {
-        String trunk = leg.getTrunk();
-        if (trunk.equals(Trunks.MANUAL)) {
+        InstanceKey instance = leg.getInstance();
+        if (instance.trunk().equals(Trunks.MANUAL)) {
             return;
         }
         Directive.State state = switch (leg.getState()) {
@@ -152,7 +155,13 @@ public final class Directives {
         ByteString encoded = DirectiveWriter.encodeDirective(
                 call, leg, state, recording, selectPlaybacks(call, legId), Peers.findPeer(call, legId));
         directives.add(new LegDirective(
-                trunk, legId, call.getNumber(), call.getDirectiveVersion(), /* release= */ false, encoded));
+                instance,
+                leg.getEpoch(),
+                legId,
+                call.getNumber(),
+                call.getDirectiveVersion(),
+                /* release= */ false,
+                encoded));
     }
 
     private static List<WirePlayback> selectPlaybacks(WireCall call, String legId) {
@@ -169,13 +178,16 @@ public final class Directives {
         return audible;
     }
 
-    private static void collectRelease(WireCall call, WireEvent event, List<LegDirective> directives) {
-        WireLeg leg = event.getBilledLeg();
-        String trunk = leg.getTrunk();
-        if (!trunk.equals(Trunks.MANUAL)) {
-            ByteString encoded = DirectiveWriter.encodeRelease(call, leg, event);
+    private static void collectRelease(
+            WireCall previousCall, WireCall call, WireEvent event, List<LegDirective> directives) {
+        WireLeg leg = Calls.requireLeg(previousCall, event.getLegId());
+        InstanceKey instance = leg.getInstance();
+        if (!instance.trunk().equals(Trunks.MANUAL) && instance.id() != InstanceKey.UNASSIGNED) {
+            long epoch = leg.getEpoch();
+            ByteString encoded = DirectiveWriter.encodeRelease(call, event.getBilledLeg(), epoch, event);
             directives.add(new LegDirective(
-                    trunk,
+                    instance,
+                    epoch,
                     event.getLegId(),
                     call.getNumber(),
                     call.getDirectiveVersion(),

@@ -2,16 +2,24 @@ package io.callswitch.calls;
 
 import com.google.protobuf.ByteString;
 import io.callswitch.protocol.CallIds;
+import io.callswitch.protocol.InstanceKey;
 import io.callswitch.protocol.proto.Directive;
 
-/** An encoded {@link Directive}, with its trunk and the fields that its acknowledgment is checked against. {@code encoded} is empty if the sender must derive it from the state. */
+/** An encoded {@link Directive}, with its instance and the fields that its acknowledgment is checked against. {@code encoded} is empty if the sender must derive it from the state. */
 public record LegDirective(
-        String trunk, String legId, long callNumber, long version, boolean release, ByteString encoded) {
+        InstanceKey instance,
+        long epoch,
+        String legId,
+        long callNumber,
+        long version,
+        boolean release,
+        ByteString encoded) {
     private static final int MAX_RETAINED_BYTES = 512;
 
-    public static LegDirective encodeDirective(String trunk, Directive directive) {
+    public static LegDirective encodeDirective(InstanceKey instance, Directive directive) {
         return new LegDirective(
-                trunk,
+                instance,
+                directive.getEpoch(),
                 directive.getLegId(),
                 CallIds.parseCallNumber(directive.getCallId()),
                 directive.getVersion(),
@@ -25,6 +33,6 @@ public record LegDirective(
     }
 
     public LegDirective dropContent() {
-        return new LegDirective(trunk, legId, callNumber, version, release, ByteString.EMPTY);
+        return new LegDirective(instance, epoch, legId, callNumber, version, release, ByteString.EMPTY);
     }
 }

@@ -39,6 +39,10 @@ public final class TransitionBuilder {
         return context.getNowMicros();
     }
 
+    public CallContext getContext() {
+        return context;
+    }
+
     boolean isReplay() {
         return context.isReplay();
     }

@@ -1,5 +1,7 @@
 package io.callswitch.calls;
 
+import io.callswitch.protocol.InstanceKey;
+import io.callswitch.protocol.proto.Adoption;
 import io.callswitch.protocol.proto.ConferenceRole;
 import io.callswitch.protocol.proto.Gather;
 import io.callswitch.protocol.proto.Leg;
@@ -9,7 +11,7 @@ import io.callswitch.protocol.wire.WireReader;
 
 /** An encoded {@link Leg}. */
 public final class WireLeg extends WireMessage {
-    public static final int LAST_FIELD = Leg.MEDIA_FIELD_NUMBER;
+    public static final int LAST_FIELD = Leg.ADOPTION_FIELD_NUMBER;
 
     WireLeg(byte[] bytes, int fieldOffset) {
         super(bytes, fieldOffset, LAST_FIELD);
@@ -33,6 +35,29 @@ public final class WireLeg extends WireMessage {
 
     public boolean hasTrunk(String trunk) {
         return matchesAscii(Leg.TRUNK_FIELD_NUMBER, trunk) || getTrunk().equals(trunk);
+    }
+
+    public long getInstanceId() {
+        return getLong(Leg.INSTANCE_ID_FIELD_NUMBER);
+    }
+
+    public InstanceKey getInstance() {
+        return new InstanceKey(getTrunk(), getInstanceId());
+    }
+
+    public boolean hasInstance(InstanceKey instance) {
+        return getInstanceId() == instance.id() && hasTrunk(instance.trunk());
+    }
+
+    /** Returns the default instance, whose epoch is 0, if the leg was never adopted. */
+    public Adoption getAdoption() {
+        return hasField(Leg.ADOPTION_FIELD_NUMBER)
+                ? parseField(Leg.ADOPTION_FIELD_NUMBER, Adoption.parser())
+                : Adoption.getDefaultInstance();
+    }
+
+    public long getEpoch() {
+        return getAdoption().getEpoch();
     }
 
     public long getLastSignalSequence() {

@@ -250,7 +250,7 @@ final class InMemorySwitch implements CallContext {
     private static Directive parseDirective(LegDirective encoded) {
         try {
             Directive directive = Directive.parseFrom(encoded.encoded());
-            assertThat(encoded).isEqualTo(LegDirective.encodeDirective(encoded.trunk(), directive));
+            assertThat(encoded).isEqualTo(LegDirective.encodeDirective(encoded.instance(), directive));
             return directive;
         } catch (InvalidProtocolBufferException exception) {
             throw new AssertionError(exception);

@@ -10,6 +10,9 @@ public final class Trunks {
 
     private static final String PEER_ID_PREFIX = "trunk:";
 
+    /** No trunk's name has this character. */
+    private static final char CONNECTION_SEPARATOR = '/';
+
     /** The encoded size of a signal without its ids, number and time. It equals the limit of an HTTP request. */
     public static final int MAX_SIGNAL_CONTENT_BYTES = 64 * 1024;
 
@@ -24,6 +27,9 @@ public final class Trunks {
     /** The limit on the {@code delayed_leg_hashes} of a progress report. */
     public static final int MAX_DELAYED_LEG_COUNT = 8192;
 
+    /** The limit on the live processes of one trunk. A node ignores any further one. */
+    public static final int MAX_INSTANCE_COUNT = 64;
+
     private Trunks() {}
 
     public static String toPeerId(String trunkName) {
@@ -34,7 +40,14 @@ public final class Trunks {
         return peerId.startsWith(PEER_ID_PREFIX);
     }
 
+    /** Returns the id under which a node knows one of several connections with the peer id {@code peerId}. */
+    public static String toConnectionId(String peerId, String suffix) {
+        return peerId + CONNECTION_SEPARATOR + suffix;
+    }
+
+    /** Takes a trunk's peer id, or a result of {@link #toConnectionId}. */
     public static String toTrunkName(String peerId) {
-        return peerId.substring(PEER_ID_PREFIX.length());
+        int separatorIndex = peerId.indexOf(CONNECTION_SEPARATOR);
+        return peerId.substring(PEER_ID_PREFIX.length(), separatorIndex < 0 ? peerId.length() : separatorIndex);
     }
 }

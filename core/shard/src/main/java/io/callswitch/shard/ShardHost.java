@@ -26,6 +26,7 @@ import io.callswitch.shard.routing.ShardRequest;
 import io.callswitch.shard.trunk.SignalRouter;
 import io.callswitch.shard.trunk.TrunkEndpoint;
 import io.callswitch.shard.trunk.TrunkMessageSplitter;
+import io.callswitch.shard.trunk.TrunkStatistics;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.util.ArrayList;
@@ -46,6 +47,7 @@ public final class ShardHost implements StateMachine.Factory {
     private final DiskBudget diskBudget;
     private final long tickMicros;
     private final LoopNetworks networks;
+    private final TrunkStatistics trunkStatistics;
     private final List<Loop> loops = new ArrayList<>();
     private final Int2ObjectMap<ShardProxy> proxies = new Int2ObjectLinkedOpenHashMap<>();
 
@@ -63,6 +65,7 @@ public final class ShardHost implements StateMachine.Factory {
         this.diskBudget = diskBudget;
         this.tickMicros = settings.tickMicros();
         this.networks = new LoopNetworks(environment);
+        this.trunkStatistics = new TrunkStatistics(environment.metrics());
         List<Scheduler> schedulers = environment.scheduler().createChildLoops("shards");
         networks.registerSplitter(
                 TrunkEndpoint.CHANNEL,
@@ -85,7 +88,15 @@ public final class ShardHost implements StateMachine.Factory {
             loops.add(new Loop(
                     link,
                     mirror,
-                    new ShardLoop(loops.size(), loopEnvironment, mirror, router, budget, commitLatency, settings)));
+                    new ShardLoop(
+                            loops.size(),
+                            loopEnvironment,
+                            mirror,
+                            router,
+                            budget,
+                            commitLatency,
+                            trunkStatistics,
+                            settings)));
         }
         requests.setLocalShards(new AttemptDispatcher());
         environment.scheduler().scheduleRepeating(settings.tickMicros(), this::postChanges);
@@ -194,15 +205,6 @@ public final class ShardHost implements StateMachine.Factory {
                 "shard_locked_calls",
                 "Calls in this node's replicas that wait for a join's decision.",
                 () -> sumFigures(Figures::lockedCallCount));
-        // Every loop observes each of these events.
-        metrics.registerCounter(
-                "trunk_timeouts",
-                "Trunks that sent no message within their timeout.",
-                () -> findMaximum(shards -> shards.getTrunks().getTimeoutCount()));
-        metrics.registerCounter(
-                "trunk_reconciliations",
-                "Connections and restarts of trunks.",
-                () -> findMaximum(shards -> shards.getTrunks().getReconciliationCount()));
     }
 
     private long sumFigures(ToLongFunction<Figures> getValue) {
@@ -210,10 +212,6 @@ public final class ShardHost implements StateMachine.Factory {
                 .map(loop -> loop.shards().getFigures())
                 .mapToLong(getValue)
                 .sum();
-    }
-
-    private long findMaximum(ToLongFunction<ShardLoop> getValue) {
-        return loops.stream().map(Loop::shards).mapToLong(getValue).max().orElseThrow();
     }
 
     private final class AttemptDispatcher implements LocalShards {

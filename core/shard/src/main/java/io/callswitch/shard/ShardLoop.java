@@ -1,6 +1,7 @@
 package io.callswitch.shard;
 
 import io.callswitch.protocol.CallIds;
+import io.callswitch.protocol.InstanceKey;
 import io.callswitch.protocol.proto.DirectiveAck;
 import io.callswitch.protocol.proto.ProgressReport;
 import io.callswitch.protocol.proto.ShardOwnership;
@@ -27,9 +28,12 @@ import io.callswitch.shard.routing.Reply;
 import io.callswitch.shard.state.ShardState;
 import io.callswitch.shard.trunk.SignalRouter;
 import io.callswitch.shard.trunk.TrunkEndpoint;
+import io.callswitch.shard.trunk.TrunkStatistics;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import java.util.Comparator;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -62,6 +66,7 @@ final class ShardLoop {
             SignalRouter router,
             NodeBudget budget,
             LatencyHistogram commitLatency,
+            TrunkStatistics trunkStatistics,
             ShardSettings settings) {
         this.loopIndex = loopIndex;
         Scheduler scheduler = environment.scheduler();
@@ -84,7 +89,15 @@ final class ShardLoop {
                         cluster,
                         (senderId, message) ->
                                 runOnOwner(message.shard(), owner -> owner.handleJoinMessage(senderId, message))),
-                new TrunkEndpoint(environment, cluster, cluster, router, settings, new TrunkDispatcher()),
+                new TrunkEndpoint(
+                        environment,
+                        loopIndex,
+                        cluster,
+                        cluster,
+                        router,
+                        settings,
+                        trunkStatistics,
+                        new TrunkDispatcher()),
                 new FeedChannel(
                         environment,
                         cluster,
@@ -106,10 +119,6 @@ final class ShardLoop {
     /** Any thread may call this. */
     Figures getFigures() {
         return figures;
-    }
-
-    TrunkEndpoint getTrunks() {
-        return node.trunks();
     }
 
     @Nullable
@@ -221,32 +230,41 @@ final class ShardLoop {
         }
 
         @Override
-        public void handleAck(String trunk, DirectiveAck ack) {
+        public void handleAck(InstanceKey sender, DirectiveAck ack) {
             runOnOwner(
                     CallIds.parseShard(ack.getCallId()),
-                    owner -> owner.getTrunkLegs().handleAck(trunk, ack));
+                    owner -> owner.getTrunkLegs().handleAck(sender, ack));
         }
 
         @Override
-        public void reconcileLegs(String trunk) {
-            owners.values().forEach(owner -> owner.getTrunkLegs().reconcileLegs(trunk::equals));
+        public void reconcileLegs(Predicate<InstanceKey> filter) {
+            owners.values().forEach(owner -> owner.getTrunkLegs().reconcileLegs(filter));
         }
 
         @Override
-        public void handleProgress(TrunkProgress progress, ProgressReport report) {
+        public void handleProgress(InstanceKey sender, TrunkProgress progress, ProgressReport report) {
             if (report.getRequest().getCallId().isEmpty()) {
-                owners.values().forEach(owner -> owner.handleTrunkProgress(progress, report));
+                owners.values().forEach(owner -> owner.handleTrunkProgress(sender, progress, report));
             } else {
                 // An overloaded node asks about thousands of calls a second, and each report concerns one shard.
-                runOnOwner(report.getRequest().getShard(), owner -> owner.handleTrunkProgress(progress, report));
+                runOnOwner(
+                        report.getRequest().getShard(), owner -> owner.handleTrunkProgress(sender, progress, report));
             }
         }
 
         @Override
-        public boolean endLegs(String trunk, boolean includesRinging) {
+        public @Nullable TrunkProgress findSavedProgress(InstanceKey instance) {
+            return replicas.values().stream()
+                    .flatMap(replica -> replica.getState().getTrunkProgress().streamRecords(instance))
+                    .max(Comparator.comparingLong(TrunkProgress::getConfirmedThroughMicros))
+                    .orElse(null);
+        }
+
+        @Override
+        public boolean endLegs(InstanceKey instance, boolean includesRinging) {
             boolean complete = true;
             for (ShardOwner owner : owners.values()) {
-                complete &= owner.getTrunkLegs().endLegsOfTrunk(trunk, includesRinging);
+                complete &= owner.getTrunkLegs().endLegsOfInstance(instance, includesRinging);
             }
             return complete;
         }

@@ -1,60 +1,44 @@
 package io.callswitch.trunkclient;
 
-import static java.util.stream.Collectors.groupingBy;
-import static java.util.stream.Collectors.toCollection;
-
 import com.google.protobuf.ByteString;
+import io.callswitch.protocol.InstanceKey;
 import io.callswitch.protocol.Trunks;
 import io.callswitch.protocol.proto.Directive;
 import io.callswitch.protocol.proto.DirectiveAck;
 import io.callswitch.protocol.proto.DirectiveContext;
-import io.callswitch.protocol.proto.LegRecord;
-import io.callswitch.protocol.proto.ProgressReport;
+import io.callswitch.protocol.proto.InstanceStatus;
 import io.callswitch.protocol.proto.ProgressRequest;
 import io.callswitch.protocol.proto.Signal;
-import io.callswitch.protocol.proto.SignalAck;
 import io.callswitch.protocol.proto.TrunkMessage;
 import io.callswitch.runtime.Messages;
 import io.callswitch.runtime.Network;
-import io.callswitch.runtime.ResendBudget;
 import io.callswitch.runtime.Scheduler;
-import java.util.ArrayDeque;
-import java.util.BitSet;
 import java.util.Collection;
-import java.util.Collections;
-import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
-import java.util.List;
-import java.util.Objects;
-import java.util.Queue;
-import java.util.SequencedMap;
-import java.util.SequencedSet;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The phone side of the trunk protocol: it resends each signal until it is confirmed, and applies each directive
- * version at most once. Every method runs on {@code scheduler}.
+ * One instance of a trunk: it resends each signal until it is confirmed, and applies each directive version at most once. Every method
+ * runs on {@code scheduler}.
  */
 public final class TrunkClient {
-    private static final int CAUSE_NORMAL_UNSPECIFIED = 31;
+    /** Two and a half heartbeat intervals. */
+    private static final long SILENCE_MICROS = 2_500_000;
 
     private final Scheduler scheduler;
     private final TrunkSettings settings;
-    private final Listener listener;
     private final TrunkLinks links;
-    private final TrunkInstance instance;
-
-    /** In the order of their next probes. */
-    private final SequencedMap<String, TrunkLeg> legs = new LinkedHashMap<>();
-
-    private final ResendBudget resendBudget = new ResendBudget();
+    private final LegTable legs;
+    private final SignalSender sender;
+    private final ProgressReporter reporter;
+    private final LegController controller;
     private final ClusterTimeEstimator clusterTime = new ClusterTimeEstimator();
 
-    /** In ascending order of {@code lastSendMicros}. */
-    private final SequencedSet<TrunkLeg> unconfirmedLegs = new LinkedHashSet<>();
+    private InstanceStatus.State state = InstanceStatus.State.ACTIVE;
+    private long lastMessageMicros;
+    private long acceptsHandoffsUntilMicros = Long.MIN_VALUE;
 
-    /** The encoded {@link LegRecord} of each finished leg, oldest first. It is empty for a leg that had no phone. */
-    private final SequencedMap<String, ByteString> recordsByFinishedLeg = new LinkedHashMap<>();
+    /** Whether this instance was paused or cut off, so that it may have missed the adoption of its legs. */
+    private boolean mayHaveMissedFences;
 
     public TrunkClient(
             Scheduler scheduler,
@@ -64,112 +48,215 @@ public final class TrunkClient {
             Listener listener) {
         this.scheduler = scheduler;
         this.settings = settings;
-        this.listener = listener;
+        lastMessageMicros = scheduler.getMonotonicMicros();
         links = new TrunkLinks(scheduler, network, switchNodeIds, settings);
-        instance = new TrunkInstance(scheduler, links.getInstanceId(), unconfirmedLegs);
+        legs = new LegTable(settings);
+        sender = new SignalSender(scheduler, links, settings);
+        reporter = new ProgressReporter(scheduler, links, legs, sender);
+        controller = new LegController(scheduler, links.getInstanceId(), legs, sender, clusterTime, listener);
         network.registerReceiver(TrunkLinks.CHANNEL, this::handleMessage);
         network.addConnectionListener(new Network.ConnectionListener() {
             @Override
             public void onConnected(String peerId) {
-                links.sendHeartbeat(peerId);
+                links.sendHeartbeat(peerId, createStatus());
             }
         });
-        scheduler.execute(links::sendHeartbeats);
-        scheduler.scheduleRepeating(settings.heartbeatIntervalMicros(), links::sendHeartbeats);
-        scheduler.scheduleRepeating(settings.resendIntervalMicros() / 2, this::resendOverdueSignals);
-        scheduler.scheduleRepeating(settings.heartbeatIntervalMicros(), this::probeLegs);
+        scheduler.execute(this::sendHeartbeatsAndProbes);
+        scheduler.scheduleRepeating(settings.heartbeatIntervalMicros(), this::sendHeartbeatsAndProbes);
+    }
+
+    /** Returns the {@code trunk_instance} with which an {@code incoming} command gives its leg to this instance. */
+    public String getInstanceId() {
+        return InstanceKey.formatId(links.getInstanceId());
     }
 
     /** Returns a leg that has not finished. */
     public @Nullable TrunkLeg getLeg(String legId) {
-        return legs.get(legId);
+        return legs.findLeg(legId);
     }
 
     public Collection<TrunkLeg> getLegs() {
-        return Collections.unmodifiableCollection(legs.values());
+        return legs.getLegs();
     }
 
+    /** Returns whether this instance has the leg, or remembers its release. */
+    public boolean knowsLeg(String legId) {
+        return legs.findLeg(legId) != null || legs.isFinished(legId);
+    }
+
+    /** Returns whether a signal, an adoption or a handoff waits for its owner. */
     public boolean hasUnconfirmedSignals() {
-        return !unconfirmedLegs.isEmpty();
+        return !sender.getUnconfirmedLegs().isEmpty();
     }
 
-    /** Returns the leg, which is created if no directive for it has arrived yet. Returns null if it has finished. */
+    /** Returns a leg of this instance, which is created if no directive for it has arrived yet. Returns null if it has finished or moved. */
     public @Nullable TrunkLeg registerLeg(String callId, String legId) {
-        TrunkLeg leg = legs.get(legId);
-        if (leg == null && !recordsByFinishedLeg.containsKey(legId)) {
-            leg = new TrunkLeg(callId, legId);
-            scheduleProbe(leg);
-        }
-        return leg;
+        return isStopped() ? null : controller.obtainLeg(callId, legId);
     }
 
     /**
-     * Numbers and sends a signal of a leg that is not released. It began now, unless {@code builder} has an earlier time on this
+     * Numbers and sends a signal of a leg that {@link TrunkLeg#canSignal}. It began now, unless {@code builder} has an earlier time on this
      * process's wall clock. Speech needs that time, or words from a sensitive gather can be saved in clear after it.
      *
-     * @return the signal with its time on the cluster's clock, and the version of the leg's directive at that time
+     * @return the signal with its time on the cluster's clock, and the version of the leg's directive at that time. Until {@link
+     *     #adoptLeg} is granted, a signal waits, and has neither.
      */
     public Signal sendSignal(TrunkLeg leg, Signal.Builder builder) {
-        if (leg.isReleased()) {
-            throw new IllegalStateException(
-                    "leg " + leg.getLegId() + " is released and cannot send " + builder.getType());
+        if (!leg.canSignal()) {
+            throw new IllegalStateException("leg " + leg.getLegId() + " is "
+                    + (leg.isReleased() ? "released" : "handed off or lost") + " and cannot send " + builder.getType());
         }
-        int contentBytes = builder.build().getSerializedSize();
-        if (contentBytes > Trunks.MAX_SIGNAL_CONTENT_BYTES) {
-            throw new IllegalArgumentException("the " + builder.getType() + " signal of leg " + leg.getLegId() + " has "
-                    + contentBytes + " bytes, and the limit is " + Trunks.MAX_SIGNAL_CONTENT_BYTES);
-        }
-        long nowMicros = scheduler.getMonotonicMicros();
+        requireContentBytes(builder.getType(), leg, builder.build().getSerializedSize());
         long ageMicros = builder.getOccurredAtMicros() == 0
                 ? 0
                 : Math.max(0, scheduler.getWallMicros() - builder.getOccurredAtMicros());
-        Signal signal = leg.addSignal(builder, ageMicros, toClusterMicros(leg, nowMicros), nowMicros);
-        if (unconfirmedLegs.add(leg)) {
-            leg.lastSendMicros = nowMicros;
-            leg.resendCount = 0;
+        return controller.sendSignal(leg, builder, ageMicros);
+    }
+
+    /** Takes no further outbound leg, and no handoff. */
+    public void drain() {
+        if (state == InstanceStatus.State.ACTIVE) {
+            changeState(InstanceStatus.State.DRAINING);
         }
-        String nodeId = links.selectOwner(leg.getShard());
-        if (nodeId.equals(leg.lastNodeId)) {
-            links.obtainBatch(nodeId).addSignals(signal);
-        } else {
-            // On another path this signal could overtake the earlier ones, and the owner would drop it.
-            sendUnconfirmedSignals(leg, nodeId);
+    }
+
+    /**
+     * Returns false while this instance has a leg. Otherwise it takes none from now on, and the owners give those that are in transit
+     * to another instance. The process may exit once its messages have left.
+     */
+    public boolean tryStop() {
+        if (!isStopped() && getLegs().isEmpty()) {
+            changeState(InstanceStatus.State.STOPPED);
         }
-        return signal;
+        return isStopped();
+    }
+
+    /**
+     * Takes the leg of a phone that this process has, and fences the leg's present instance. {@link Listener#onLegAdopted} follows, or a
+     * release if the leg has ended.
+     *
+     * @param callId any call that the leg has been in
+     * @return null if this instance has released the leg, or has stopped
+     */
+    public @Nullable TrunkLeg adoptLeg(String callId, String legId) {
+        return isStopped() ? null : controller.takeLeg(callId, legId);
+    }
+
+    /** Returns whether another instance of the trunk takes new legs, as of the last heartbeats. */
+    public boolean canHandOff() {
+        return scheduler.getMonotonicMicros() < acceptsHandoffsUntilMicros;
+    }
+
+    /**
+     * Passes the phone of {@code leg} to another instance, whose listener gets {@code adapterState}. The caller stops serving the phone,
+     * until {@link Listener#onLegLost} confirms the handoff or {@link Listener#onLegAdopted} returns the phone.
+     *
+     * @return false, with no effect, if there is no such instance, or the leg is released or waits for its owner
+     */
+    public boolean tryHandOffLeg(TrunkLeg leg, ByteString adapterState) {
+        requireContentBytes("handoff", leg, adapterState.size());
+        if (!canHandOff() || !leg.canHandOff()) {
+            return false;
+        }
+        controller.sendHandoff(leg, adapterState);
+        return true;
+    }
+
+    private static void requireContentBytes(Object messageType, TrunkLeg leg, int sizeBytes) {
+        if (sizeBytes > Trunks.MAX_SIGNAL_CONTENT_BYTES) {
+            throw new IllegalArgumentException("the " + messageType + " message of leg " + leg.getLegId() + " has "
+                    + sizeBytes + " bytes, and the limit is " + Trunks.MAX_SIGNAL_CONTENT_BYTES);
+        }
+    }
+
+    private boolean isStopped() {
+        return state == InstanceStatus.State.STOPPED;
+    }
+
+    private void changeState(InstanceStatus.State newState) {
+        state = newState;
+        links.announceStatus(createStatus());
+    }
+
+    private InstanceStatus createStatus() {
+        return InstanceStatus.newBuilder()
+                .setState(state)
+                .setName(settings.instanceName())
+                .setSite(settings.site())
+                // A status is never empty.
+                .setUptimeMicros(Math.max(1, reporter.getUptimeMicros()))
+                .setAdoptionTimeoutMicros(settings.adoptionTimeoutMicros())
+                .setLegCount(getLegs().size())
+                .setUnconfirmedLegCount(sender.getUnconfirmedLegs().size())
+                .setSignalCount(controller.getConfirmedSignalCount())
+                .build();
+    }
+
+    private void sendHeartbeatsAndProbes() {
+        links.sendHeartbeats(createStatus());
+        legs.probeLegs(scheduler.getMonotonicMicros(), sender::sendProbe);
     }
 
     private void handleMessage(String nodeId, TrunkMessage message) {
+        if (message.getInstanceId() != 0 && message.getInstanceId() != links.getInstanceId()) {
+            return;
+        }
         links.onMessageReceived(nodeId);
+        recordContact(message.getAcceptsHandoffs());
         message.getSwitchNodesList().forEach(links::addNode);
-        message.getSignalAcksList().forEach(this::handleSignalAck);
+        message.getSignalAcksList().forEach(controller::handleSignalAck);
         handleDirectives(nodeId, message);
-        message.getProgressRequestsList().forEach(request -> reportProgress(nodeId, request));
+        if (state == InstanceStatus.State.ACTIVE) {
+            message.getHandoffsList().forEach(controller::receiveHandoff);
+        }
+        for (ProgressRequest request : message.getProgressRequestsList()) {
+            // Only the periodic requests have a bounded rate.
+            if (request.getLegIdsCount() == 0) {
+                clusterTime.recordRequest(request, scheduler.getMonotonicMicros());
+            }
+            reporter.handleRequest(nodeId, request);
+        }
         if (message.hasOwnership()) {
-            BitSet movedShards = links.updateOwnership(nodeId, message.getOwnership());
-            for (TrunkLeg leg : unconfirmedLegs) {
-                if (movedShards.get(leg.getShard())) {
-                    sendUnconfirmedSignals(leg, nodeId);
-                }
+            sender.resendToNewOwner(links.updateOwnership(nodeId, message.getOwnership()), nodeId);
+        }
+    }
+
+    private void recordContact(boolean acceptsHandoffs) {
+        long nowMicros = scheduler.getMonotonicMicros();
+        mayHaveMissedFences |= nowMicros - lastMessageMicros > SILENCE_MICROS;
+        lastMessageMicros = nowMicros;
+        if (acceptsHandoffs) {
+            acceptsHandoffsUntilMicros = nowMicros + SILENCE_MICROS;
+            if (mayHaveMissedFences) {
+                mayHaveMissedFences = false;
+                legs.makeAllProbesDue();
             }
         }
     }
 
     private void handleDirectives(String nodeId, TrunkMessage message) {
+        if (message.getDirectivesCount() == 0) {
+            return;
+        }
+        DirectiveContext context = message.getDirectiveContext();
         if (message.hasDirectiveContext() && !clusterTime.hasSamples()) {
-            clusterTime.recordSample(
-                    nodeId, message.getDirectiveContext().getTimeMicros(), scheduler.getMonotonicMicros());
+            clusterTime.recordSample(nodeId, context.getTimeMicros(), scheduler.getMonotonicMicros());
         }
         boolean allLegsKnown = true;
         for (ByteString encoded : message.getDirectivesList()) {
+            if (isStopped()) {
+                // The listener may have stopped the instance during this loop.
+                return;
+            }
             Directive directive = Messages.parseMessage(Directive.parser(), encoded);
-            boolean legUnknown = isLegUnknown(directive, message.getDirectiveContext());
+            boolean legUnknown = isLegUnknown(directive, context);
             if (!message.getDirectiveAcksOptional()) {
                 links.obtainDelayedAcks(nodeId).addDirectiveAcks(createAck(directive, legUnknown));
             }
             if (legUnknown) {
                 allLegsKnown = false;
             } else {
-                handleDirective(directive, message.getDirectiveContext());
+                controller.handleDirective(directive, context.getTimeMicros());
             }
         }
         if (allLegsKnown && message.getDirectiveBatch() != 0) {
@@ -177,204 +264,49 @@ public final class TrunkClient {
         }
     }
 
-    private void reportProgress(String nodeId, ProgressRequest request) {
-        if (request.getRecordsRequested()) {
-            reportRecords(nodeId, request);
-            return;
-        }
-        // Only the periodic requests have a bounded rate.
-        if (request.getLegIdsCount() == 0) {
-            clusterTime.recordRequest(request, scheduler.getMonotonicMicros());
-        }
-        List<TrunkLeg> requestedLegs = request.getLegIdsList().stream()
-                .map(legs::get)
-                .filter(Objects::nonNull)
-                .toList();
-        requestedLegs.forEach(leg -> sendUnconfirmedSignals(leg, nodeId));
-        links.obtainBatch(nodeId).addProgressReports(instance.createReport(request, requestedLegs));
-    }
-
-    private void reportRecords(String nodeId, ProgressRequest request) {
-        ProgressReport.Builder report = instance.createReport(request, List.of());
-        for (String legId : request.getLegIdsList()) {
-            LegRecord legRecord = findLegRecord(legId);
-            if (legRecord != null) {
-                report.putRecordsByLeg(legId, legRecord);
-            }
-        }
-        links.obtainBatch(nodeId).addProgressReports(report);
-    }
-
-    private @Nullable LegRecord findLegRecord(String legId) {
-        TrunkLeg leg = legs.get(legId);
-        if (leg != null) {
-            return leg.createLegRecord();
-        }
-        ByteString encoded = recordsByFinishedLeg.getOrDefault(legId, ByteString.EMPTY);
-        return encoded.isEmpty() ? null : Messages.parseMessage(LegRecord.parser(), encoded);
-    }
-
     private DirectiveAck createAck(Directive directive, boolean legUnknown) {
         var ack = DirectiveAck.newBuilder()
                 .setCallId(directive.getCallId())
                 .setLegId(directive.getLegId())
                 .setVersion(directive.getVersion())
+                .setEpoch(directive.getEpoch())
                 .setLegUnknown(legUnknown)
-                .setLegFinished(recordsByFinishedLeg.containsKey(directive.getLegId()));
-        TrunkLeg leg = legs.get(directive.getLegId());
+                .setLegFinished(legs.isFormerLeg(directive.getLegId()));
+        TrunkLeg leg = legs.findLeg(directive.getLegId());
         if (leg != null) {
             ack.setAppliedVersion(leg.getAppliedVersion()).setConfirmedSignalSequence(leg.confirmedSignalSequence);
         }
         return ack.build();
     }
 
-    /** A finished leg is live in the switch only if a recovery has lost its hangup. */
+    /** A former leg is live under this instance's epoch only if a recovery has lost its hangup or its adoption. */
     private boolean isLegUnknown(Directive directive, DirectiveContext context) {
-        if (legs.containsKey(directive.getLegId())) {
+        if (legs.findLeg(directive.getLegId()) != null) {
             return false;
         }
-        return recordsByFinishedLeg.containsKey(directive.getLegId())
-                ? directive.getState() != Directive.State.RELEASE
-                : instance.isLegOfEarlierInstance(directive, context);
+        if (legs.isFormerLeg(directive.getLegId())) {
+            return directive.getState() != Directive.State.RELEASE;
+        }
+        return directive.getLastSignalSequence() > 0
+                || directive.getEpoch() > 0
+                || (directive.getCreatedAtMicros() != 0 && isLegOfEarlierProcess(directive, context));
     }
 
-    private void handleDirective(Directive directive, DirectiveContext context) {
-        TrunkLeg leg = registerLeg(directive.getCallId(), directive.getLegId());
-        if (leg == null) {
-            return;
-        }
-        if (leg.getDirective() == null) {
-            leg.setFirstDirectiveTime(context.getTimeMicros(), scheduler.getMonotonicMicros());
-        }
-        if (applyDirective(leg, directive)) {
-            finishLegIfDone(leg);
-        }
+    /** Returns whether an earlier process may have had the phone of a leg from before format 4 that has sent no signal. */
+    private boolean isLegOfEarlierProcess(Directive directive, DirectiveContext context) {
+        boolean pastSetUp = switch (directive.getState()) {
+            case CONNECT, HOLD -> true;
+            case RING -> directive.getInbound();
+            default -> false;
+        };
+        long createdAtMicros = directive.getCreatedAtMicros();
+        return pastSetUp
+                && createdAtMicros < context.getTimeMicros() - reporter.getUptimeMicros()
+                && (context.getInstanceId() != links.getInstanceId()
+                        || createdAtMicros <= context.getPreviousContactEndMicros());
     }
 
-    /** Returns false if {@code directive} is out of date. */
-    private boolean applyDirective(TrunkLeg leg, Directive directive) {
-        Directive previous = leg.getDirective();
-        long nowMicros = scheduler.getMonotonicMicros();
-        boolean applied = leg.applyDirective(directive, toClusterMicros(leg, nowMicros), nowMicros);
-        if (applied) {
-            listener.onDirective(leg, previous);
-        }
-        return applied;
-    }
-
-    private void handleSignalAck(SignalAck ack) {
-        TrunkLeg leg = legs.get(ack.getLegId());
-        if (leg == null) {
-            return;
-        }
-        // If the leg has moved meanwhile, the resend names its new call.
-        if (ack.getLegUnknown() && ack.getCallId().equals(leg.getCallId())) {
-            leg.unconfirmedSignals.removeIf(unconfirmed -> isRejected(unconfirmed.signal(), ack));
-            releaseUnknownLeg(leg);
-        }
-        leg.confirmedSignalSequence = Math.max(leg.confirmedSignalSequence, ack.getSignalSequence());
-        while (!leg.unconfirmedSignals.isEmpty()
-                && leg.unconfirmedSignals.element().signal().getSignalSequence() <= ack.getSignalSequence()) {
-            listener.onSignalConfirmed(leg.unconfirmedSignals.remove().signal());
-        }
-        if (leg.unconfirmedSignals.isEmpty()) {
-            if (unconfirmedLegs.remove(leg)
-                    && scheduler.getMonotonicMicros() - leg.lastSendMicros < settings.resendIntervalMicros()) {
-                resendBudget.recordSuccess();
-            }
-            finishLegIfDone(leg);
-        }
-    }
-
-    /** A signal before the rejected one, or after a probe, may be saved, and is resent until it has an acknowledgment of its own. */
-    private static boolean isRejected(Signal signal, SignalAck rejection) {
-        long sequence = rejection.getRejectedSequence();
-        return !rejection.hasRejectedSequence() || (sequence != 0 && signal.getSignalSequence() >= sequence);
-    }
-
-    private void releaseUnknownLeg(TrunkLeg leg) {
-        applyDirective(
-                leg,
-                Directive.newBuilder()
-                        .setLegId(leg.getLegId())
-                        .setCallId(leg.getCallId())
-                        .setState(Directive.State.RELEASE)
-                        .setCause(CAUSE_NORMAL_UNSPECIFIED)
-                        .build());
-    }
-
-    /** Only a leg that was registered before any contact with the cluster depends on the wall clock. */
-    private long toClusterMicros(TrunkLeg leg, long monotonicMicros) {
-        return leg.toClusterMicros(
-                clusterTime.hasSamples() ? clusterTime.toClusterMicros(monotonicMicros) : scheduler.getWallMicros(),
-                monotonicMicros);
-    }
-
-    private void scheduleProbe(TrunkLeg leg) {
-        leg.probeAtMicros = scheduler.getMonotonicMicros() + settings.probeIntervalMicros();
-        legs.putLast(leg.getLegId(), leg);
-    }
-
-    private void probeLegs() {
-        long nowMicros = scheduler.getMonotonicMicros();
-        while (!legs.isEmpty() && legs.sequencedValues().getFirst().probeAtMicros <= nowMicros) {
-            TrunkLeg leg = legs.sequencedValues().getFirst();
-            scheduleProbe(leg);
-            if (leg.unconfirmedSignals.isEmpty()) {
-                links.obtainBatch(links.selectOwner(leg.getShard()))
-                        .addSignals(
-                                Signal.newBuilder().setCallId(leg.getCallId()).setLegId(leg.getLegId()));
-            }
-        }
-    }
-
-    private void finishLegIfDone(TrunkLeg leg) {
-        if (leg.isReleased() && leg.unconfirmedSignals.isEmpty() && legs.remove(leg.getLegId()) != null) {
-            LegRecord legRecord = leg.createLegRecord();
-            recordsByFinishedLeg.put(leg.getLegId(), legRecord == null ? ByteString.EMPTY : legRecord.toByteString());
-            if (recordsByFinishedLeg.size() > settings.finishedLegCapacity()) {
-                recordsByFinishedLeg.pollFirstEntry();
-            }
-            listener.onLegFinished(leg.createRecord());
-        }
-    }
-
-    /** Every second resend goes through another node, in case only the link to the owner is cut. */
-    private void resendOverdueSignals() {
-        long nowMicros = scheduler.getMonotonicMicros();
-        // Shards take turns, so that the legs of an offline one cannot use the whole budget.
-        Queue<Queue<TrunkLeg>> legsByShard = new ArrayDeque<>(unconfirmedLegs.stream()
-                .takeWhile(leg -> nowMicros - leg.lastSendMicros >= settings.resendIntervalMicros())
-                .collect(groupingBy(TrunkLeg::getShard, LinkedHashMap::new, toCollection(ArrayDeque::new)))
-                .values());
-        while (!legsByShard.isEmpty() && resendBudget.tryAcquire(nowMicros)) {
-            Queue<TrunkLeg> shardLegs = legsByShard.remove();
-            TrunkLeg leg = shardLegs.remove();
-            if (!shardLegs.isEmpty()) {
-                legsByShard.add(shardLegs);
-            }
-            unconfirmedLegs.addLast(leg);
-            leg.lastSendMicros = nowMicros;
-            sendUnconfirmedSignals(
-                    leg, leg.resendCount++ % 2 == 0 ? links.selectOwner(leg.getShard()) : links.selectRandomNode());
-        }
-    }
-
-    private void sendUnconfirmedSignals(TrunkLeg leg, String nodeId) {
-        leg.lastNodeId = nodeId;
-        for (TrunkLeg.UnconfirmedSignal unconfirmed : leg.unconfirmedSignals) {
-            Signal signal = unconfirmed.signal();
-            links.obtainBatch(nodeId)
-                    .addSignals(
-                            signal.getCallId().equals(leg.getCallId())
-                                    ? signal
-                                    : signal.toBuilder()
-                                            .setCallId(leg.getCallId())
-                                            .build());
-        }
-    }
-
-    /** The phones behind a trunk. */
+    /** The phones behind an instance. */
     public interface Listener {
         /** Called once {@code leg} has a newer directive than {@code previous}. Versions may be skipped. */
         default void onDirective(TrunkLeg leg, @Nullable Directive previous) {}
@@ -384,5 +316,16 @@ public final class TrunkClient {
 
         /** Called once the leg is released and its signals are confirmed. */
         default void onLegFinished(PhoneRecord phoneRecord) {}
+
+        /**
+         * Called once this instance serves a phone that another has dialed or answered. The phone has applied the leg's directive, and
+         * later ones follow through {@link #onDirective}. If the leg cannot signal, its release follows at once.
+         *
+         * @param adapterState the argument of {@link #tryHandOffLeg}, or empty after {@link #adoptLeg}
+         */
+        default void onLegAdopted(TrunkLeg leg, ByteString adapterState) {}
+
+        /** Called once another instance has the leg. Its phone is not released, and its unconfirmed signals may or may not be saved. */
+        default void onLegLost(TrunkLeg leg) {}
     }
 }

@@ -3,11 +3,13 @@ package io.callswitch.trunkclient;
 import io.callswitch.protocol.CallIds;
 import io.callswitch.protocol.proto.Directive;
 import io.callswitch.protocol.proto.LegRecord;
+import io.callswitch.protocol.proto.PhoneHandoff;
 import io.callswitch.protocol.proto.Signal;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +32,13 @@ public final class TrunkLeg {
     int resendCount;
     long confirmedSignalSequence;
 
+    /** The epoch under which this instance has the leg, or asks for it. */
+    long epoch;
+
+    @Nullable
+    LegTransfer transfer;
+
+    private final long instanceId;
     private final String legId;
     private final List<String> playbackIds = new ArrayList<>();
     private final List<Signal> billedSignals = new ArrayList<>(0);
@@ -43,13 +52,15 @@ public final class TrunkLeg {
     private String callId;
     private @Nullable Directive directive;
     private boolean released;
+    private boolean closed;
     private long lastSignalSequence;
     private long answeredAtMicros;
     private long hungUpAtMicros;
     private long releasedAtMicros;
     private String heardDigits = "";
 
-    TrunkLeg(String callId, String legId) {
+    TrunkLeg(long instanceId, String callId, String legId) {
+        this.instanceId = instanceId;
         this.callId = callId;
         this.legId = legId;
     }
@@ -70,6 +81,16 @@ public final class TrunkLeg {
 
     public boolean isReleased() {
         return released;
+    }
+
+    /** Returns false once the leg is released or lost, and while its phone is being handed off. */
+    public boolean canSignal() {
+        return !released && !closed && (transfer == null || transfer.getStage() == LegTransfer.Stage.TAKING);
+    }
+
+    /** Returns whether the leg is live, and waits for nothing from its owner. */
+    public boolean canHandOff() {
+        return canSignal() && directive != null && !hasUnconfirmedWork();
     }
 
     public PhoneRecord createRecord() {
@@ -101,8 +122,11 @@ public final class TrunkLeg {
         return CallIds.parseShard(callId);
     }
 
-    /** Returns how long before {@code monotonicMicros} the oldest unconfirmed signal was submitted, or 0. */
+    /** Returns how long before {@code monotonicMicros} the oldest unconfirmed signal was submitted or the transfer began, or 0. */
     long getSignalAgeMicros(long monotonicMicros) {
+        if (transfer != null) {
+            return monotonicMicros - transfer.startMicros;
+        }
         UnconfirmedSignal oldest = unconfirmedSignals.peek();
         return oldest == null ? 0 : monotonicMicros - oldest.submittedAtMicros();
     }
@@ -116,6 +140,70 @@ public final class TrunkLeg {
                         .setReleasedAtMicros(releasedAtMicros)
                         .build()
                 : null;
+    }
+
+    boolean hasUnconfirmedWork() {
+        return transfer != null || !unconfirmedSignals.isEmpty();
+    }
+
+    /** The result alone is a probe. */
+    Signal.Builder createSignalHeader() {
+        return addHeader(Signal.newBuilder());
+    }
+
+    private Signal.Builder addHeader(Signal.Builder builder) {
+        return builder.setCallId(callId)
+                .setLegId(legId)
+                .setInstanceId(instanceId)
+                .setEpoch(epoch);
+    }
+
+    /** Requires a directive. */
+    PhoneHandoff.Builder createHandoff() {
+        return PhoneHandoff.newBuilder()
+                .setDirective(Objects.requireNonNull(directive).toBuilder()
+                        .setEpoch(epoch)
+                        .setCallId(callId))
+                .setRecord(Objects.requireNonNull(createLegRecord()))
+                .setAnsweredAtMicros(answeredAtMicros)
+                .setHungUpAtMicros(hungUpAtMicros)
+                .addAllPlaybackIds(playbackIds)
+                .setHeardDigits(heardDigits);
+    }
+
+    /** Continues from the state of another instance's leg, which this one has had since {@code monotonicMicros}. */
+    void restoreHandoff(PhoneHandoff handoff, long monotonicMicros) {
+        directive = handoff.getDirective();
+        directiveHistory.addDirective(directive.getVersion(), monotonicMicros);
+        billedSignals.addAll(handoff.getRecord().getSignalsList());
+        omittedSignalSequence = handoff.getRecord().getOmittedSignalSequence();
+        answeredAtMicros = handoff.getAnsweredAtMicros();
+        hungUpAtMicros = handoff.getHungUpAtMicros();
+        playbackIds.addAll(handoff.getPlaybackIdsList());
+        heardDigits = handoff.getHeardDigits();
+        hadPhone = true;
+    }
+
+    /** Ends the transfer with {@code grant}, a directive of the leg's epoch. Signals continue after the last saved one. */
+    void completeAdoption(Directive grant) {
+        if (directive == null) {
+            omittedSignalSequence = grant.getLastSignalSequence();
+        }
+        transfer = null;
+        callId = grant.getCallId();
+        lastSignalSequence = grant.getLastSignalSequence();
+        confirmedSignalSequence = lastSignalSequence;
+    }
+
+    /** Refuses signals until the release is applied. */
+    void markReleasing() {
+        closed = true;
+    }
+
+    void markLost() {
+        closed = true;
+        transfer = null;
+        unconfirmedSignals.clear();
     }
 
     long getSentDigitCount() {
@@ -153,16 +241,19 @@ public final class TrunkLeg {
         return true;
     }
 
-    /** Adds a signal that began {@code ageMicros} before the present, which is {@code clusterMicros} and {@code monotonicMicros}. */
-    Signal addSignal(Signal.Builder builder, long ageMicros, long clusterMicros, long monotonicMicros) {
+    /**
+     * Adds a signal that began {@code ageMicros} before the present, which is {@code clusterMicros} and {@code monotonicMicros}. It holds
+     * the watermark at {@code submittedAtMicros}.
+     */
+    Signal addSignal(
+            Signal.Builder builder, long ageMicros, long clusterMicros, long monotonicMicros, long submittedAtMicros) {
         if (directive != null
                 && directive.getMaskDigits()
                 && !builder.getDigit().isEmpty()
                 && Character.isDigit(builder.getDigit().charAt(0))) {
             builder.setDigit(MASKED_DIGIT);
         }
-        Signal signal = builder.setCallId(callId)
-                .setLegId(legId)
+        Signal signal = addHeader(builder)
                 .setSignalSequence(++lastSignalSequence)
                 .setOccurredAtMicros(clusterMicros - ageMicros)
                 .setAppliedVersion(directiveHistory.findVersion(monotonicMicros - ageMicros))
@@ -171,7 +262,7 @@ public final class TrunkLeg {
         if (BILLED_TYPES.contains(signal.getType())) {
             recordBilledSignal(signal);
         }
-        unconfirmedSignals.add(new UnconfirmedSignal(signal, monotonicMicros));
+        unconfirmedSignals.add(new UnconfirmedSignal(signal, submittedAtMicros));
         return signal;
     }
 

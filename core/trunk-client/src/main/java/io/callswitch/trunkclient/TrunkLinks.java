@@ -1,7 +1,9 @@
 package io.callswitch.trunkclient;
 
+import io.callswitch.protocol.InstanceKey;
 import io.callswitch.protocol.Sites;
 import io.callswitch.protocol.proto.ClusterNode;
+import io.callswitch.protocol.proto.InstanceStatus;
 import io.callswitch.protocol.proto.ShardOwnership;
 import io.callswitch.protocol.proto.TrunkHeartbeat;
 import io.callswitch.protocol.proto.TrunkMessage;
@@ -26,13 +28,13 @@ public final class TrunkLinks {
     private static final int MAX_UNANSWERED_HEARTBEATS = 2;
     private static final int MAX_ACKS_PER_MESSAGE = 1024;
 
-    /** A node requests the trunk's progress every 200 ms. */
+    /** A node that has been silent for longer may be down, or only idle. */
     private static final long MAX_LOCAL_SILENCE_MICROS = 400_000;
 
     private final Scheduler scheduler;
     private final Network network;
     private final List<String> nodeIds;
-    private final TrunkHeartbeat heartbeat;
+    private final long instanceId;
     private final Map<Integer, Owner> ownersByShard = new HashMap<>();
     private final Map<String, TrunkMessage.Builder> batches = new LinkedHashMap<>();
     private final Map<String, Integer> unansweredHeartbeats = new HashMap<>();
@@ -51,21 +53,19 @@ public final class TrunkLinks {
         this.scheduler = scheduler;
         this.network = network;
         this.nodeIds = new ArrayList<>(nodeIds);
-        heartbeat = TrunkHeartbeat.newBuilder()
-                .setInstanceId(scheduler.getRandom().nextLong())
-                .build();
+        instanceId = scheduler.getRandom().nextLong(InstanceKey.UNASSIGNED + 1, Long.MAX_VALUE);
         flushTask = new CycleEndTask(scheduler, () -> flushBatches(batches));
     }
 
     long getInstanceId() {
-        return heartbeat.getInstanceId();
+        return instanceId;
     }
 
     TrunkMessage.Builder obtainBatch(String nodeId) {
         flushTask.requestRun();
         TrunkMessage.Builder batch = batches.computeIfAbsent(nodeId, _ -> TrunkMessage.newBuilder());
-        if (batch.getSignalsCount() >= MAX_SIGNALS_PER_MESSAGE) {
-            network.send(nodeId, CHANNEL, batch.build());
+        if (batch.getSignalsCount() + batch.getHandoffsCount() >= MAX_SIGNALS_PER_MESSAGE) {
+            sendBatch(nodeId, batch);
             batch.clear();
         }
         return batch;
@@ -78,16 +78,16 @@ public final class TrunkLinks {
         }
         TrunkMessage.Builder batch = delayedAcks.computeIfAbsent(nodeId, _ -> TrunkMessage.newBuilder());
         if (batch.getDirectiveAcksCount() + batch.getDirectiveBatchAcksCount() >= MAX_ACKS_PER_MESSAGE) {
-            network.send(nodeId, CHANNEL, batch.build());
+            sendBatch(nodeId, batch);
             batch.clear();
         }
         return batch;
     }
 
-    void sendHeartbeats() {
+    void sendHeartbeats(InstanceStatus status) {
         for (String nodeId : nodeIds) {
             unansweredHeartbeats.merge(nodeId, 1, Integer::sum);
-            sendHeartbeat(nodeId);
+            sendHeartbeat(nodeId, status);
         }
     }
 
@@ -96,8 +96,16 @@ public final class TrunkLinks {
         localMessageMicros.replace(nodeId, scheduler.getMonotonicMicros());
     }
 
-    void sendHeartbeat(String nodeId) {
-        obtainBatch(nodeId).setHeartbeat(heartbeat);
+    /** Sends a change of {@code status} at once, with the acknowledgments that wait. */
+    void announceStatus(InstanceStatus status) {
+        flushBatches(delayedAcks);
+        nodeIds.forEach(nodeId -> sendHeartbeat(nodeId, status));
+    }
+
+    void sendHeartbeat(String nodeId, InstanceStatus status) {
+        obtainBatch(nodeId)
+                .setHeartbeat(TrunkHeartbeat.newBuilder().setInstanceId(instanceId))
+                .setStatus(status);
     }
 
     void addNode(ClusterNode node) {
@@ -161,8 +169,12 @@ public final class TrunkLinks {
     }
 
     private void flushBatches(Map<String, TrunkMessage.Builder> batchesByNodeId) {
-        batchesByNodeId.forEach((nodeId, batch) -> network.send(nodeId, CHANNEL, batch.build()));
+        batchesByNodeId.forEach(this::sendBatch);
         batchesByNodeId.clear();
+    }
+
+    private void sendBatch(String nodeId, TrunkMessage.Builder batch) {
+        network.send(nodeId, CHANNEL, batch.setInstanceId(instanceId).build());
     }
 
     private record Owner(String nodeId, long epoch) {}

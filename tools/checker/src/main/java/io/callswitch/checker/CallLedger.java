@@ -40,6 +40,10 @@ final class CallLedger {
         closedCalls = new FinishedIds(settings.finishedIdWindow());
     }
 
+    EstimateRules getEstimateRules() {
+        return estimateRules;
+    }
+
     EventSummary applyEvent(Event event) {
         List<Subject> subjects = new ArrayList<>(1);
         CallModel call = liveCalls.findValue(event.callId());

@@ -208,10 +208,16 @@ public final class Checker {
         submitLegInput(new Observation.Phone(phone), new LegUpdate(phone.legId(), (legs, _) -> legs.addPhone(phone)));
     }
 
-    /** Records that a trunk has lost its phones' records, so that an estimate may stay uncorrected. */
-    public void recordTrunkRestart() {
-        stages.getCorrections().recordTrunkRestart();
-        pipeline.submitInput(new Input.Client(new Observation.TrunkRestart(), List.of()));
+    /** Records that no running instance of a trunk has the records of {@code legIds}, so that the estimates of their calls may stay. */
+    public void recordLostRecords(List<String> legIds) {
+        stages.getCorrections().addLostRecords(legIds);
+        pipeline.submitInput(new Input.Client(new Observation.LostRecords(legIds), List.of()));
+    }
+
+    /** Records that one instance of a trunk may be unreachable while another works, which no event shows. */
+    public void recordInstanceFaults() {
+        stages.getCalls().getEstimateRules().allowUnreachableInstances();
+        pipeline.submitInput(new Input.Client(new Observation.InstanceFaults(), List.of()));
     }
 
     /** Returns the offset through which unfiltered consumers have received the events. */

@@ -1,8 +1,10 @@
 package io.callswitch.checker;
 
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,7 +25,8 @@ final class CorrectionRules {
     /** Only the stage of calls uses it: the legs in {@code legs} that are still live. */
     private final IdMap<EstimatedLeg> livePeers = new IdMap<>();
 
-    private boolean trunkRestarted;
+    private final Set<String> lostRecordLegIds = new HashSet<>();
+
     private boolean hasEvictedLegs;
 
     CorrectionRules(Findings findings, CheckerSettings settings, EventWindow window) {
@@ -81,20 +84,22 @@ final class CorrectionRules {
         }
     }
 
-    synchronized void recordTrunkRestart() {
-        trunkRestarted = true;
+    synchronized void addLostRecords(List<String> legIds) {
+        lostRecordLegIds.addAll(legIds);
     }
 
     synchronized List<String> listUncorrectedLegIds() {
-        return mayLackCorrections()
-                ? List.of()
-                : legs.keySet().stream()
-                        .filter(legId -> getLeg(legId).lacksCorrection())
-                        .toList();
+        return legs.keySet().stream()
+                .filter(legId -> getLeg(legId).lacksCorrection() && !mayLackCorrection(getLeg(legId)))
+                .toList();
     }
 
-    private boolean mayLackCorrections() {
-        return trunkRestarted || hasEvictedLegs || legs.size() > MAX_REQUIRED_COUNT;
+    /** A correction needs the record of every leg of its call whose signals were behind. */
+    private boolean mayLackCorrection(EstimatedLeg leg) {
+        return hasEvictedLegs
+                || legs.size() > MAX_REQUIRED_COUNT
+                || lostRecordLegIds.contains(leg.legId)
+                || leg.peers.stream().anyMatch(peer -> lostRecordLegIds.contains(peer.legId));
     }
 
     synchronized void finish() {
@@ -103,11 +108,9 @@ final class CorrectionRules {
                     Rule.CORRECTION_MISSING,
                     getLeg(legId).hangup + " stays an estimate, although the trunk has " + getLeg(legId).phone);
         }
-        if (mayLackCorrections()) {
-            legs.values().stream()
-                    .filter(EstimatedLeg::lacksCorrection)
-                    .forEach(_ -> findings.countUnverified(UnverifiedCause.UNCORRECTED_ESTIMATE));
-        }
+        legs.values().stream()
+                .filter(leg -> leg.lacksCorrection() && mayLackCorrection(leg))
+                .forEach(_ -> findings.countUnverified(UnverifiedCause.UNCORRECTED_ESTIMATE));
         legs.values().forEach(this::checkFigures);
     }
 
@@ -181,6 +184,6 @@ final class CorrectionRules {
     }
 
     private EstimatedLeg getLeg(String legId) {
-        return legs.computeIfAbsent(legId, _ -> new EstimatedLeg());
+        return legs.computeIfAbsent(legId, EstimatedLeg::new);
     }
 }

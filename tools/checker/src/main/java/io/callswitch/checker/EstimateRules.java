@@ -14,9 +14,15 @@ final class EstimateRules {
 
     private final Findings findings;
     private final Map<String, Leg> legs = new HashMap<>();
+    private volatile boolean mayHaveUnreachableInstance;
 
     EstimateRules(Findings findings) {
         this.findings = findings;
+    }
+
+    /** Any thread may call this. */
+    void allowUnreachableInstances() {
+        mayHaveUnreachableInstance = true;
     }
 
     /** {@code call} already has the legs that remain after {@code event}. */
@@ -46,9 +52,10 @@ final class EstimateRules {
             return;
         }
         List<Leg> peers = call.legIds.stream().map(this::getLeg).toList();
-        // A hangup waits for a peer on its own trunk, but no event shows that another trunk is unreachable.
-        boolean hasOtherTrunk =
-                peers.stream().anyMatch(peer -> !peer.trunk.equals(leg.trunk) && !peer.trunk.equals(MANUAL_TRUNK));
+        // A hangup waits for a peer on its own instance, but no event shows that another instance or trunk is
+        // unreachable.
+        boolean hasOtherTrunk = mayHaveUnreachableInstance
+                || peers.stream().anyMatch(peer -> !peer.trunk.equals(leg.trunk) && !peer.trunk.equals(MANUAL_TRUNK));
         if (peers.stream().allMatch(peer -> peer.trunk.equals(MANUAL_TRUNK))) {
             reportEstimate(hangup);
         } else if (!hasOtherTrunk && !isDelayedOrSkewed(hangup)) {

@@ -10,6 +10,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A leg that was billed by an estimate, or a peer of one, with all that determines its true bill. */
 final class EstimatedLeg {
+    final String legId;
+
     /** The other legs of the call of the hangup. */
     final List<EstimatedLeg> peers = new ArrayList<>(1);
 
@@ -46,6 +48,10 @@ final class EstimatedLeg {
 
     /** Whether no record of a trunk can make the estimate exact. */
     boolean mayBeFinal;
+
+    EstimatedLeg(String legId) {
+        this.legId = legId;
+    }
 
     /** Returns whether the trunk's record has shown that a correction is due, and there is none. */
     boolean lacksCorrection() {

@@ -73,7 +73,8 @@ public final class HistoryFile {
             case Observation.SignalConfirmation line ->
                 checker.recordSignalConfirmation(line.legId(), line.signalSequence());
             case Observation.Phone line -> checker.recordPhone(line.phone());
-            case Observation.TrunkRestart _ -> checker.recordTrunkRestart();
+            case Observation.InstanceFaults _ -> checker.recordInstanceFaults();
+            case Observation.LostRecords(List<String> legIds) -> checker.recordLostRecords(legIds);
             case Observation.EventContent line -> replayEvent(line.json().getBytes(UTF_8));
             case Observation.FeedStart line -> checker.recordFeedStart(line.afterOffset());
             case Observation.Reference _ -> expectsReference = true;

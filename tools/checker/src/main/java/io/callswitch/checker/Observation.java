@@ -16,7 +16,8 @@ import tools.jackson.databind.JsonNode;
     @JsonSubTypes.Type(value = Observation.Signal.class, name = "signal"),
     @JsonSubTypes.Type(value = Observation.SignalConfirmation.class, name = "signal_confirmation"),
     @JsonSubTypes.Type(value = Observation.Phone.class, name = "phone"),
-    @JsonSubTypes.Type(value = Observation.TrunkRestart.class, name = "trunk_restart"),
+    @JsonSubTypes.Type(value = Observation.LostRecords.class, name = "lost_records"),
+    @JsonSubTypes.Type(value = Observation.InstanceFaults.class, name = "instance_faults"),
     @JsonSubTypes.Type(value = Observation.EventContent.class, name = "event"),
     @JsonSubTypes.Type(value = Observation.FeedStart.class, name = "feed_start"),
     @JsonSubTypes.Type(value = Observation.Reference.class, name = "reference"),
@@ -72,7 +73,9 @@ sealed interface Observation {
 
     record Phone(PhoneRecord phone) implements Observation {}
 
-    record TrunkRestart() implements Observation {}
+    record LostRecords(List<String> legIds) implements Observation {}
+
+    record InstanceFaults() implements Observation {}
 
     record EventContent(String json) implements Observation {}
 

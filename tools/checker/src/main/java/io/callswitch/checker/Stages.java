@@ -47,6 +47,10 @@ final class Stages {
                 .toList();
     }
 
+    CallLedger getCalls() {
+        return calls;
+    }
+
     CommandLedger getCommands() {
         return commands;
     }

@@ -49,13 +49,11 @@ class CorrectionRulesTest extends TimelineFixture {
     }
 
     @ParameterizedTest
-    @CsvSource({"true", "false"})
-    void requiresCorrectionUnlessTrunkRestarted(boolean restarted) {
+    @CsvSource({"g,true", "f,true", "a,false"})
+    void requiresCorrectionUnlessRecordOfItsCallIsLost(String lostLegId, boolean valid) {
         addCorrection("f", "", "");
-        if (restarted) {
-            checker.recordTrunkRestart();
-        }
-        assertVerdict(restarted, Rule.CORRECTION_MISSING);
+        checker.recordLostRecords(List.of(lostLegId));
+        assertVerdict(valid, Rule.CORRECTION_MISSING);
     }
 
     @ParameterizedTest
@@ -83,7 +81,7 @@ class CorrectionRulesTest extends TimelineFixture {
     @Test
     void countsUncorrectedEstimateAsUnverifiedAfterTrunkRestart() {
         addCorrection("f", "", "");
-        checker.recordTrunkRestart();
+        checker.recordLostRecords(List.of("g"));
         assertThat(finishHistory().formatReport()).contains("1 unverified");
     }
 

@@ -124,7 +124,7 @@ class PhoneRulesTest extends CheckerFixture {
                 .put("ended_at", formatSecond(endSecond))
                 .put("talk_ms", (endSecond - 1) * 1_000)
                 .put("estimated", estimated);
-        checker.recordTrunkRestart();
+        checker.recordLostRecords(List.of("g"));
         checker.recordPhone(new PhoneRecord(
                 "g", ANSWER_MICROS, phoneHangupSecond == 0 ? 0 : toMicros(phoneHangupSecond), toMicros(40), List.of()));
 

@@ -30,6 +30,7 @@ final class TrunkConfigs {
                 listSwitchNodes(cluster),
                 dialAddresses,
                 /* recordFile= */ null,
-                /* site= */ null);
+                /* site= */ null,
+                /* instanceName= */ null);
     }
 }

@@ -1,5 +1,6 @@
 package io.callswitch.phones;
 
+import com.google.protobuf.ByteString;
 import io.callswitch.protocol.proto.Directive;
 import io.callswitch.protocol.proto.Signal;
 import io.callswitch.runtime.Network;
@@ -9,14 +10,19 @@ import io.callswitch.trunkclient.TrunkClient;
 import io.callswitch.trunkclient.TrunkLeg;
 import io.callswitch.trunkclient.TrunkSettings;
 import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Phones that ring and answer at once, except {@code busy} and {@code no-answer}, and that play every prompt to its end.
- * The number {@code talk-N} hangs up N milliseconds after it answers.
+ * The number {@code talk-N} hangs up N milliseconds after it answers. A phone's only state of its own is its timers, so any
+ * instance can continue it.
  */
 public final class PhoneSimulator {
     public static final String BUSY_NUMBER = "busy";
@@ -27,6 +33,17 @@ public final class PhoneSimulator {
     private static final int CAUSE_USER_BUSY = 17;
     private static final long MEDIA_DURATION_MICROS = 1_000_000;
     private static final long SPEECH_MICROS_PER_CHARACTER = 60_000;
+
+    /** The name of the timer of a hangup. Any other timer has the id of its playback. */
+    private static final String HANGUP_TIMER = "hangup";
+
+    private static final long HANDOFF_INTERVAL_MICROS = 20_000;
+
+    /** At most 10,000 phones a second, each of which costs its shard one entry. */
+    private static final int MAX_HANDOFFS_PER_INTERVAL = 200;
+
+    /** The monotonic deadlines of each phone's timers, by name. */
+    private final Map<String, Map<String, Long>> timersByLegId = new HashMap<>();
 
     private final Scheduler scheduler;
     private final TrunkClient trunk;
@@ -58,7 +75,20 @@ public final class PhoneSimulator {
 
             @Override
             public void onLegFinished(PhoneRecord phoneRecord) {
+                timersByLegId.remove(phoneRecord.legId());
                 observer.onLegFinished(phoneRecord);
+            }
+
+            @Override
+            public void onLegAdopted(TrunkLeg leg, ByteString adapterState) {
+                restoreTimers(leg, adapterState);
+                observer.onLegAdopted(leg, adapterState);
+            }
+
+            @Override
+            public void onLegLost(TrunkLeg leg) {
+                timersByLegId.remove(leg.getLegId());
+                observer.onLegLost(leg);
             }
         });
     }
@@ -66,6 +96,41 @@ public final class PhoneSimulator {
     /** Returns the trunk, through which a caller can make the phones send further signals. */
     public TrunkClient getTrunk() {
         return trunk;
+    }
+
+    /** Drains this instance and hands its phones to the others. {@code onDone} runs once it has stopped, or no other takes phones. */
+    public void handOffPhones(Runnable onDone) {
+        trunk.drain();
+        if (trunk.tryStop() || !trunk.canHandOff()) {
+            onDone.run();
+            return;
+        }
+        trunk.getLegs().stream()
+                .filter(TrunkLeg::canHandOff)
+                .limit(MAX_HANDOFFS_PER_INTERVAL)
+                .toList()
+                .forEach(this::tryHandOffPhone);
+        scheduler.schedule(HANDOFF_INTERVAL_MICROS, () -> handOffPhones(onDone));
+    }
+
+    /** Like {@link TrunkClient#tryHandOffLeg}. The state has a line for each timer, with its name and its remaining time. */
+    public boolean tryHandOffPhone(TrunkLeg leg) {
+        long nowMicros = scheduler.getMonotonicMicros();
+        String state = timersByLegId.getOrDefault(leg.getLegId(), Map.of()).entrySet().stream()
+                .map(timer -> timer.getKey() + " " + Math.max(0, timer.getValue() - nowMicros))
+                .collect(Collectors.joining("\n"));
+        if (!trunk.tryHandOffLeg(leg, ByteString.copyFromUtf8(state))) {
+            return false;
+        }
+        timersByLegId.remove(leg.getLegId());
+        return true;
+    }
+
+    private void restoreTimers(TrunkLeg leg, ByteString state) {
+        state.toStringUtf8()
+                .lines()
+                .map(line -> line.split(" ", 2))
+                .forEach(fields -> startTimer(leg, fields[0], Long.parseLong(fields[1])));
     }
 
     private void reactToDirective(TrunkLeg leg, @Nullable Directive previous) {
@@ -79,7 +144,7 @@ public final class PhoneSimulator {
         for (Directive.Playback playback : TrunkLeg.findNewPlaybacks(previous, directive)) {
             long durationMicros =
                     Math.max(MEDIA_DURATION_MICROS, playback.getText().length() * SPEECH_MICROS_PER_CHARACTER);
-            scheduler.schedule(durationMicros, () -> finishPlayback(leg, playback));
+            startTimer(leg, playback.getPlaybackId(), durationMicros);
         }
     }
 
@@ -95,22 +160,30 @@ public final class PhoneSimulator {
         }
         Matcher timedNumber = TIMED_NUMBER.matcher(number);
         if (timedNumber.matches()) {
-            scheduler.schedule(Long.parseLong(timedNumber.group(1)) * MICROS_PER_MILLISECOND, () -> hangUpPhone(leg));
+            startTimer(leg, HANGUP_TIMER, Long.parseLong(timedNumber.group(1)) * MICROS_PER_MILLISECOND);
         }
     }
 
-    private void hangUpPhone(TrunkLeg leg) {
-        if (!leg.isReleased()) {
+    private void startTimer(TrunkLeg leg, String name, long delayMicros) {
+        Map<String, Long> timers = timersByLegId.computeIfAbsent(leg.getLegId(), _ -> new LinkedHashMap<>());
+        long deadlineMicros = scheduler.getMonotonicMicros() + delayMicros;
+        timers.put(name, deadlineMicros);
+        scheduler.schedule(delayMicros, () -> {
+            Map<String, Long> currentTimers = timersByLegId.get(leg.getLegId());
+            if (currentTimers != null && leg.canSignal() && currentTimers.remove(name, deadlineMicros)) {
+                fireTimer(leg, name);
+            }
+        });
+    }
+
+    private void fireTimer(TrunkLeg leg, String name) {
+        if (name.equals(HANGUP_TIMER)) {
             trunk.sendSignal(leg, Signal.newBuilder().setType(Signal.Type.HANGUP));
-        }
-    }
-
-    private void finishPlayback(TrunkLeg leg, Directive.Playback playback) {
-        if (!leg.isReleased()
-                && Objects.requireNonNull(leg.getDirective()).getPlaybacksList().contains(playback)) {
+        } else if (Objects.requireNonNull(leg.getDirective()).getPlaybacksList().stream()
+                .anyMatch(playback -> playback.getPlaybackId().equals(name))) {
             trunk.sendSignal(
                     leg,
-                    Signal.newBuilder().setType(Signal.Type.PLAYBACK_FINISHED).setPlaybackId(playback.getPlaybackId()));
+                    Signal.newBuilder().setType(Signal.Type.PLAYBACK_FINISHED).setPlaybackId(name));
         }
     }
 }

@@ -20,6 +20,7 @@ import io.callswitch.simulation.workload.RandomConsumers;
 import io.callswitch.simulation.workload.RandomTraffic;
 import io.callswitch.testkit.SimulatedMachine;
 import io.callswitch.testkit.Simulation;
+import io.callswitch.trunkclient.TrunkClient;
 import io.callswitch.trunkclient.TrunkLeg;
 import java.util.List;
 import java.util.SortedMap;
@@ -36,6 +37,9 @@ public final class SeedRun {
         this.network = new ClientNetwork(cluster);
         this.client = new ApiClient(cluster, network);
         this.phones = new SimulatedPhones(cluster, cluster.getRandom().nextBoolean());
+        for (int count = cluster.getRandom().nextInt(3); count > 0; count--) {
+            phones.addInstance();
+        }
     }
 
     /** Returns whether the cluster of {@code seed} has three sites, which holds for 3, 7, 11 and so on. */
@@ -99,7 +103,8 @@ public final class SeedRun {
     private void requireProgress() {
         client.runUntilIdle();
         cluster.runUntil(
-                () -> !phones.getTrunk().hasUnconfirmedSignals(), () -> "every signal of the trunk is confirmed");
+                () -> phones.listTrunks().stream().noneMatch(TrunkClient::hasUnconfirmedSignals),
+                () -> "every signal of the trunk is confirmed");
         long wallMicros =
                 SimulatedMachine.WALL_ORIGIN_MICROS + cluster.getSimulation().getNowMicros();
         cluster.runUntil(
@@ -118,12 +123,14 @@ public final class SeedRun {
         requireZero(Role.SWITCH, "owned_calls");
         requireZero(Role.SWITCH, "shard_locked_calls");
         requireZero(Role.SEQUENCER, "feed_holdback_events");
-        cluster.runUntil(
-                () -> phones.getTrunk().getLegs().isEmpty(),
-                () -> "these phones are released: "
-                        + phones.getTrunk().getLegs().stream()
-                                .map(TrunkLeg::getLegId)
-                                .toList());
+        cluster.runUntil(() -> listPhones().isEmpty(), () -> "these phones are released: " + listPhones());
+    }
+
+    private List<String> listPhones() {
+        return phones.listTrunks().stream()
+                .flatMap(trunk -> trunk.getLegs().stream())
+                .map(TrunkLeg::getLegId)
+                .toList();
     }
 
     private void requireZero(Role role, String gaugeName) {

@@ -98,7 +98,7 @@ class CorrectionScenariosTest {
     }
 
     @Test
-    void keepsEstimateOfRestartedTrunkAndStopsAsking() {
+    void keepsEstimateOfRestartedTrunkAndAsksNoOtherInstance() {
         originateCall("talk-10000");
         runSeconds(2);
         scenario.simulation.getNetwork().isolate(TRUNK_ID);
@@ -115,7 +115,7 @@ class CorrectionScenariosTest {
         scenario.simulation.getNetwork().heal();
         runSeconds(10);
 
-        assertThat(recordRequests).hasSize(1);
+        assertThat(recordRequests).isEmpty();
         assertThat(listBills(EventType.BILL_CORRECTED)).isEmpty();
     }
 

@@ -2,6 +2,7 @@ package io.callswitch.calls.command;
 
 import static io.callswitch.calls.encoding.EventDraft.createLegEvent;
 
+import io.callswitch.calls.CallContext;
 import io.callswitch.calls.CallEditor;
 import io.callswitch.calls.CallLimits;
 import io.callswitch.calls.CallSize;
@@ -15,6 +16,7 @@ import io.callswitch.calls.encoding.EventPayload;
 import io.callswitch.calls.encoding.LegDraft;
 import io.callswitch.calls.join.Customers;
 import io.callswitch.protocol.CallIds;
+import io.callswitch.protocol.InstanceKey;
 import io.callswitch.protocol.Trunks;
 import io.callswitch.protocol.proto.Attribute;
 import io.callswitch.protocol.proto.Command;
@@ -34,7 +36,8 @@ public final class LegCommands {
     public static void createCall(TransitionBuilder transition, Command command) {
         long nowMicros = transition.getNowMicros();
         String callId = transition.allocateCallId();
-        LegDraft leg = createLeg(CallIds.formatLegId(callId, 1), command, "", Trunks.SIMULATOR, nowMicros);
+        LegDraft leg =
+                createLeg(CallIds.formatLegId(callId, 1), command, "", Trunks.SIMULATOR, transition.getContext());
         CallWriter call = new CallWriter(USUAL_NEW_CALL_BYTES)
                 .setCallId(callId)
                 .setInteractionId(
@@ -74,7 +77,7 @@ public final class LegCommands {
                 command,
                 presentsCaller ? caller : Customers.selectDefaultFrom(call),
                 call.getLegs().getFirst().getTrunk(),
-                editor.getNowMicros());
+                editor.getContext());
         boolean newAgent = editor.addAgent(command.getAgentId());
         editor.emitResult(
                         command,
@@ -87,7 +90,8 @@ public final class LegCommands {
 
     /** Returns a new leg for the destination in {@code command}. */
     public static LegDraft createLeg(
-            String legId, Command command, String defaultFrom, String defaultTrunk, long nowMicros) {
+            String legId, Command command, String defaultFrom, String defaultTrunk, CallContext context) {
+        long nowMicros = context.getNowMicros();
         boolean inbound = command.getType() == Command.Type.INCOMING;
         String trunk = command.getTrunk().isEmpty() ? defaultTrunk : command.getTrunk();
         int ringTimeoutMillis = command.getRingTimeoutMs();
@@ -98,6 +102,9 @@ public final class LegCommands {
                 legId,
                 command,
                 trunk,
+                trunk.equals(Trunks.MANUAL)
+                        ? InstanceKey.OLDEST
+                        : context.selectInstance(trunk, command.getTrunkInstanceId()),
                 command.getFrom().isEmpty() ? defaultFrom : command.getFrom(),
                 nowMicros,
                 computeDeadline(nowMicros, ringTimeoutMillis));

@@ -5,6 +5,7 @@ import io.callswitch.calls.WireCall;
 import io.callswitch.calls.WireEvent;
 import io.callswitch.calls.WireLeg;
 import io.callswitch.calls.WirePlayback;
+import io.callswitch.protocol.InstanceKey;
 import io.callswitch.protocol.proto.CallState;
 import io.callswitch.protocol.proto.Directive;
 import io.callswitch.protocol.proto.Event;
@@ -42,7 +43,8 @@ public final class DirectiveWriter {
         output.copyField(Directive.SENT_DIGITS_FIELD_NUMBER, leg, Leg.SENT_DIGITS_FIELD_NUMBER);
         output.writeString(
                 Directive.GATHER_ID_FIELD_NUMBER, leg.getCountingGather().getGatherId());
-        if (leg.getLastSignalSequence() == 0) {
+        output.writeVarint(Directive.EPOCH_FIELD_NUMBER, leg.getEpoch());
+        if (leg.getLastSignalSequence() == 0 && leg.getInstanceId() == InstanceKey.OLDEST) {
             output.copyField(Directive.CREATED_AT_MICROS_FIELD_NUMBER, leg, Leg.CREATED_AT_MICROS_FIELD_NUMBER);
         }
         output.copyField(Directive.HEADERS_FIELD_NUMBER, leg, Leg.HEADERS_FIELD_NUMBER);
@@ -54,7 +56,7 @@ public final class DirectiveWriter {
     }
 
     /** {@code leg} is the billed leg of {@code hangup}. */
-    public static ByteString encodeRelease(WireCall call, WireLeg leg, WireEvent hangup) {
+    public static ByteString encodeRelease(WireCall call, WireLeg leg, long epoch, WireEvent hangup) {
         var output = new WireWriter(USUAL_DIRECTIVE_BYTES);
         output.copyField(Directive.LEG_ID_FIELD_NUMBER, hangup, Event.LEG_ID_FIELD_NUMBER);
         writeCommonFields(output, call, leg, Directive.State.RELEASE);
@@ -62,6 +64,7 @@ public final class DirectiveWriter {
         output.writeVarint(
                 Directive.LAST_SIGNAL_SEQUENCE_FIELD_NUMBER,
                 Math.max(leg.getLastSignalSequence(), hangup.getSignalSequence()));
+        output.writeVarint(Directive.EPOCH_FIELD_NUMBER, epoch);
         return output.toByteString();
     }
 

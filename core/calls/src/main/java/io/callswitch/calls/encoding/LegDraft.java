@@ -7,7 +7,13 @@ import io.callswitch.protocol.wire.WireWriter;
 
 /** The fields of a new {@link Leg}. The others come from {@code command}. */
 public record LegDraft(
-        String legId, Command command, String trunk, String from, long createdAtMicros, long ringDeadlineMicros) {
+        String legId,
+        Command command,
+        String trunk,
+        long instanceId,
+        String from,
+        long createdAtMicros,
+        long ringDeadlineMicros) {
     public boolean isInbound() {
         return command.getType() == Command.Type.INCOMING;
     }
@@ -39,5 +45,6 @@ public record LegDraft(
             output.writeMessage(Leg.HEADERS_FIELD_NUMBER, command.getHeaders(index));
         }
         output.writeString(Leg.MEDIA_FIELD_NUMBER, command.getLegMedia());
+        output.writeFixed64(Leg.INSTANCE_ID_FIELD_NUMBER, instanceId);
     }
 }

@@ -4,6 +4,7 @@ import io.callswitch.calls.WireEvent;
 import io.callswitch.calls.WireLeg;
 import io.callswitch.calls.signal.Holds;
 import io.callswitch.calls.signal.SignalTime;
+import io.callswitch.protocol.proto.Adoption;
 import io.callswitch.protocol.proto.Event;
 import io.callswitch.protocol.proto.Gather;
 import io.callswitch.protocol.proto.Leg;
@@ -117,6 +118,14 @@ public record LegPatch(WireLeg leg, WireEditor editor) {
 
     public void setMedia(WireEvent event) {
         editor.setString(Leg.MEDIA_FIELD_NUMBER, event.getString(Event.MEDIA_FIELD_NUMBER));
+    }
+
+    public void setInstanceId(long instanceId) {
+        editor.setFixed64(Leg.INSTANCE_ID_FIELD_NUMBER, instanceId);
+    }
+
+    public void setAdoption(Adoption adoption) {
+        editor.setMessage(Leg.ADOPTION_FIELD_NUMBER, adoption);
     }
 
     public void finishLeg() {

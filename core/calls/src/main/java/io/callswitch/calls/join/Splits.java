@@ -105,7 +105,7 @@ public final class Splits {
                             command,
                             Customers.isCustomer(leg) ? leg.getPhoneNumber() : Customers.selectDefaultFrom(movedCall),
                             leg.getTrunk(),
-                            transition.getNowMicros())
+                            transition.getContext())
                     .toLeg();
             split.moved.addLegs(newLeg).setCreatedLegCount(1).setReleasePolicy(Hangups.selectReleasePolicy(command));
             boolean dialsCustomer =

@@ -7,6 +7,7 @@ import io.callswitch.calls.CallLimits;
 import io.callswitch.calls.Commands;
 import io.callswitch.calls.command.Digits;
 import io.callswitch.protocol.ErrorCode;
+import io.callswitch.protocol.InstanceKey;
 import io.callswitch.protocol.ProblemException;
 import io.callswitch.protocol.proto.Attribute;
 import io.callswitch.protocol.proto.Command;
@@ -90,7 +91,8 @@ public final class CommandJson {
 
     private static void readArguments(FieldReader fields, Command.Builder command) {
         switch (command.getType()) {
-            case ORIGINATE, INCOMING -> readCreation(fields, command);
+            case ORIGINATE -> readCreation(fields, command);
+            case INCOMING -> readIncoming(fields, command);
             case ANSWER, HOLD, UNHOLD, MUTE, UNMUTE, STOP_GATHER, LEAVE_CONFERENCE ->
                 command.setLegId(fields.requireName("leg_id"));
             case DIAL -> readLegOptions(fields, command.setTo(fields.requireName("to")));
@@ -143,6 +145,17 @@ public final class CommandJson {
         RequestObject attributes = fields.readObject("attributes");
         if (attributes != null) {
             command.addAllAttributes(convertAttributes(attributes));
+        }
+    }
+
+    private static void readIncoming(FieldReader fields, Command.Builder command) {
+        readCreation(fields, command);
+        String instance = fields.readName("trunk_instance");
+        command.setTrunkInstanceId(InstanceKey.parseId(instance));
+        if (!instance.isEmpty() && command.getTrunkInstanceId() == InstanceKey.OLDEST) {
+            throw createInvalidRequest(
+                    "trunk_instance must be the id of an instance, which has 16 hexadecimal digits, but is "
+                            + FieldReader.quoteValue(instance) + ".");
         }
     }
 

@@ -2,6 +2,7 @@ package io.callswitch.calls.json;
 
 import io.callswitch.calls.HangupCause;
 import io.callswitch.calls.WireEvent;
+import io.callswitch.calls.WireLeg;
 import io.callswitch.calls.legacy.OversizedSignals;
 import io.callswitch.protocol.proto.AttributeChanges;
 import io.callswitch.protocol.proto.Bill;
@@ -20,7 +21,7 @@ import java.util.List;
 /** Renders the public JSON of events from their encoded form. An instance reuses a buffer, so it is not thread-safe. */
 public final class EventJson {
     /** The highest field number that an event, or a message within one, may have. */
-    public static final int MAX_FIELD_NUMBER = WireEvent.LAST_FIELD;
+    public static final int MAX_FIELD_NUMBER = Math.max(WireEvent.LAST_FIELD, WireLeg.LAST_FIELD);
 
     private static final int INITIAL_CAPACITY = 2048;
     private static final Event.PayloadCase[] PAYLOAD_CASES = Event.PayloadCase.values();

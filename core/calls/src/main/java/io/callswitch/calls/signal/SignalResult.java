@@ -1,6 +1,7 @@
 package io.callswitch.calls.signal;
 
 import io.callswitch.calls.Transition;
+import io.callswitch.protocol.InstanceKey;
 
 /** What the owner must do with a signal. */
 public sealed interface SignalResult {
@@ -9,6 +10,12 @@ public sealed interface SignalResult {
 
     /** The signal has no event but consumes its number. Save that, then confirm the signal. */
     record Skipped(Transition transition) implements SignalResult {}
+
+    /** Another instance has or had the leg, under {@code epoch}, so the signal has no effect. */
+    record Fenced(long epoch) implements SignalResult {}
+
+    /** The signal's sender adopts the leg from {@code previous}. Save that, which sends the leg's directive. */
+    record Adopted(Transition transition, InstanceKey previous, long previousEpoch) implements SignalResult {}
 
     /** The number is consumed or the leg has hung up. Confirm the signal once the given state is committed. */
     record Duplicate() implements SignalResult {}

@@ -22,6 +22,7 @@ import io.callswitch.calls.encoding.EventPayload;
 import io.callswitch.calls.hangup.EndTime;
 import io.callswitch.calls.hangup.Hangups;
 import io.callswitch.calls.legacy.TimedInput;
+import io.callswitch.protocol.InstanceKey;
 import io.callswitch.protocol.Trunks;
 import io.callswitch.protocol.proto.Bill;
 import io.callswitch.protocol.proto.Event.Reason;
@@ -40,6 +41,10 @@ public final class Signals {
         if (leg == null) {
             return locateLeg(call, signal);
         }
+        SignalResult senderResult = Adoptions.checkSender(call, leg, signal, context);
+        if (senderResult != null) {
+            return senderResult;
+        }
         long expectedSequence = leg.getLastSignalSequence() + 1;
         if (signal.getSignalSequence() != expectedSequence) {
             return signal.getSignalSequence() < expectedSequence
@@ -52,9 +57,10 @@ public final class Signals {
         long occurredAtMicros = resolveOccurredAt(leg, signal, context.getNowMicros());
         long timeMicros = CallEngine.resolveSignalMicros(leg, signal, context);
         transition.setSignalingLeg(signal.getLegId(), timeMicros);
+        // If the call's end precedes the timeout but waits for an unreachable trunk, a key must not count either.
         boolean afterTimeout = leg.hasGather()
                 && Digits.isAfterTimeout(leg, Math.min(timeMicros, context.getNowMicros()))
-                && !Digits.outlastsCall(call, leg);
+                && (signal.getType() == Signal.Type.DTMF || !Digits.outlastsCall(call, leg));
         boolean changesGather = afterTimeout || (leg.hasGather() && signal.getType() == Signal.Type.DTMF);
         if (signal.getType() == Signal.Type.HANGUP
                 || (changesGather
@@ -137,8 +143,8 @@ public final class Signals {
 
     /** A timer waits for an unreachable trunk and a signal does not, so only a hangup may fire it meanwhile. */
     private static boolean canReachOtherTrunks(WireCall call, WireLeg leg, CallContext context) {
-        String trunk = leg.getTrunk();
-        return call.getLegs().stream().allMatch(other -> other.hasTrunk(trunk) || context.isReachable(other));
+        InstanceKey instance = leg.getInstance();
+        return call.getLegs().stream().allMatch(other -> other.hasInstance(instance) || context.isReachable(other));
     }
 
     /** An earlier hangup or ring timeout of another leg may release the leg {@code legId} before its signal at {@code timeMicros}. */
@@ -174,8 +180,7 @@ public final class Signals {
         }
         boolean hungUp = Calls.hasCreatedLeg(call, legId)
                 || call.getEndedInheritedLegIds().contains(legId);
-        boolean probe = signal.getSignalSequence() == 0;
-        return hungUp && !probe ? ReleasedLegs.classifySignal(call, signal) : new SignalResult.UnknownLeg();
+        return hungUp ? ReleasedLegs.classifySignal(call, signal) : new SignalResult.UnknownLeg();
     }
 
     /** Returns the event that {@code signal} maps to, or null if it does not apply to the leg's state. */

@@ -18,6 +18,7 @@ class CommandCodecTest {
                 .isEqualTo(command.toBuilder()
                         .clearRequestId()
                         .clearOriginalFingerprint()
+                        .clearTrunkInstanceId()
                         .build()
                         .toByteString());
     }

@@ -5,6 +5,7 @@ import io.callswitch.calls.Commands;
 import io.callswitch.calls.Transition;
 import io.callswitch.calls.WireCall;
 import io.callswitch.protocol.Groups;
+import io.callswitch.protocol.InstanceKey;
 import io.callswitch.protocol.proto.ProgressReport;
 import io.callswitch.protocol.proto.ReconciliationRequest;
 import io.callswitch.protocol.proto.ShardProgress;
@@ -140,20 +141,19 @@ public final class ShardOwner {
         return trunkLegs;
     }
 
-    public void handleTrunkProgress(TrunkProgress progress, ProgressReport report) {
+    public void handleTrunkProgress(InstanceKey sender, TrunkProgress progress, ProgressReport report) {
         proposer.getWatermarks().recordProgress(progress);
         if (report.getRequest().getLegIdsCount() == 0) {
-            billCorrector.requestRecords(progress.getTrunk());
+            billCorrector.requestRecords(sender);
         } else if (report.getRequest().getRecordsRequested()) {
-            billCorrector.handleRecords(progress.getTrunk(), report);
+            billCorrector.handleRecords(sender, report);
         } else {
-            proposer.getWatermarks().recordLegReports(progress.getTrunk(), report);
+            proposer.getWatermarks().recordLegReports(sender, report);
             releaseWaits.resumeCall(report.getRequest().getCallId());
         }
     }
 
     public void handleAttempt(Attempt attempt) {
-        node.trunks().admitTrunk(attempt.getRequest().getCommand().getTrunk());
         tasks.submitTask(new RequestTask(node, attempt, requestHandler));
     }
 

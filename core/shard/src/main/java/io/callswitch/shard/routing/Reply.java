@@ -32,6 +32,9 @@ public sealed interface Reply {
     /** Confirms a signal. */
     record SignalSaved() implements Reply {}
 
+    /** A trunk's signal had no effect, because another instance has or had its leg, under {@code epoch}. */
+    record Fenced(long epoch) implements Reply {}
+
     /** The attempt was proposed, and the leadership ended before it was applied. */
     record Interrupted() implements Reply {}
 

@@ -25,6 +25,9 @@ final class RequestCodec {
     /** Answers only a request with {@code call_sequence}, which release 0.3.0 never sends. */
     private static final int FORWARD_WITH_VERSION = 8;
 
+    /** Answers only a signal for a leg of format 4. */
+    private static final int FENCED = 9;
+
     private RequestCodec() {}
 
     static void writeRequest(WireWriter output, ShardRequest request) {
@@ -79,6 +82,10 @@ final class RequestCodec {
                     output.appendVarint(appliedVersion);
                 }
             }
+            case Reply.Fenced(long epoch) -> {
+                writeContent(output, FENCED, ByteString.EMPTY);
+                output.appendVarint(epoch);
+            }
             case Reply.Redirect(String leaderId) -> writeContent(output, REDIRECT, ByteString.copyFromUtf8(leaderId));
             case Reply.Interrupted() -> writeContent(output, INTERRUPTED, ByteString.EMPTY);
             case Reply.Serving() -> writeContent(output, SERVING, ByteString.EMPTY);
@@ -95,6 +102,7 @@ final class RequestCodec {
             case READ -> new Reply.Read(Messages.parseMessage(CallRead.parser(), content));
             case FORWARD -> new Reply.Forward(content.toStringUtf8(), /* appliedVersion= */ 0);
             case FORWARD_WITH_VERSION -> new Reply.Forward(content.toStringUtf8(), input.readRawVarint());
+            case FENCED -> new Reply.Fenced(input.readRawVarint());
             case REDIRECT -> new Reply.Redirect(content.toStringUtf8());
             case INTERRUPTED -> Reply.INTERRUPTED;
             case SERVING -> Reply.SERVING;

@@ -162,7 +162,8 @@ public final class RequestRouter {
         }
 
         switch (reply) {
-            case Reply.Succeeded _, Reply.SignalSaved _, Reply.Read _ -> completeRequest(route, pending, reply);
+            case Reply.Succeeded _, Reply.SignalSaved _, Reply.Fenced _, Reply.Read _ ->
+                completeRequest(route, pending, reply);
             case Reply.Failed(Problem problem) when Failures.isRefusal(problem) -> handleRefusal(route, pending, reply);
             case Reply.Failed(Problem problem)
             when problem.code() == ErrorCode.REQUEST_EXPIRED -> handleExpiry(route, pending, reply);

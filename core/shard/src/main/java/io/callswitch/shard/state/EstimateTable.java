@@ -2,6 +2,7 @@ package io.callswitch.shard.state;
 
 import com.google.protobuf.ByteString;
 import io.callswitch.calls.correction.BillCorrections;
+import io.callswitch.protocol.InstanceKey;
 import io.callswitch.protocol.proto.Estimate;
 import io.callswitch.protocol.proto.Leg;
 import io.callswitch.runtime.Messages;
@@ -28,7 +29,7 @@ public final class EstimateTable {
     /** Oldest first. */
     private final SequencedMap<String, StoredEstimate> estimatesByKey = new LinkedHashMap<>();
 
-    private final Map<String, Set<String>> keysByTrunk = new HashMap<>();
+    private final Map<InstanceKey, Set<String>> keysByInstance = new HashMap<>();
     private final MemoryUsage memoryUsage;
     private long encodedBytes;
 
@@ -36,9 +37,16 @@ public final class EstimateTable {
         this.memoryUsage = memoryUsage;
     }
 
-    /** Returns a view of the keys of the estimates that need a record of {@code trunk}, oldest first. */
-    public Set<String> getKeys(String trunk) {
-        return Collections.unmodifiableSet(keysByTrunk.getOrDefault(trunk, Set.of()));
+    /** Returns a view of the keys of the estimates that need a record of {@code instance}, oldest first. */
+    public Set<String> getKeys(InstanceKey instance) {
+        return Collections.unmodifiableSet(keysByInstance.getOrDefault(instance, Set.of()));
+    }
+
+    /** Returns the instance that is asked for the record of {@code leg}. Any process can tell that an unassigned leg had no phone. */
+    public static InstanceKey getRecordHolder(Leg leg) {
+        return new InstanceKey(
+                leg.getTrunk(),
+                leg.getInstanceId() == InstanceKey.UNASSIGNED ? InstanceKey.OLDEST : leg.getInstanceId());
     }
 
     public boolean containsKey(String key) {
@@ -67,8 +75,8 @@ public final class EstimateTable {
                 .build();
         estimatesByKey.put(key, stored);
         for (Leg leg : BillCorrections.listUnconfirmedLegs(estimate)) {
-            keysByTrunk
-                    .computeIfAbsent(leg.getTrunk(), _ -> new LinkedHashSet<>())
+            keysByInstance
+                    .computeIfAbsent(getRecordHolder(leg), _ -> new LinkedHashSet<>())
                     .add(key);
         }
         countEstimate(stored, 1);
@@ -81,7 +89,7 @@ public final class EstimateTable {
         StoredEstimate stored = estimatesByKey.remove(key);
         if (stored != null) {
             countEstimate(stored, -1);
-            keysByTrunk.values().removeIf(keys -> keys.remove(key) && keys.isEmpty());
+            keysByInstance.values().removeIf(keys -> keys.remove(key) && keys.isEmpty());
         }
     }
 

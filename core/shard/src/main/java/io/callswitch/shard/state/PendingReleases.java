@@ -3,6 +3,7 @@ package io.callswitch.shard.state;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.callswitch.calls.LegDirective;
+import io.callswitch.protocol.InstanceKey;
 import io.callswitch.protocol.wire.WireReader;
 import io.callswitch.protocol.wire.WireWriter;
 import io.callswitch.runtime.Messages;
@@ -58,8 +59,12 @@ public final class PendingReleases {
                 int start = output.beginMessage(ShardEntry.RELEASES_FIELD_NUMBER);
                 output.writeFixed64(PendingRelease.LEG_KEY_FIELD_NUMBER, LegLocations.toLegKey(directive.legId()));
                 output.writeFixed64(PendingRelease.CREATED_AT_MICROS_FIELD_NUMBER, clockMicros);
-                output.writeString(PendingRelease.TRUNK_FIELD_NUMBER, directive.trunk());
+                output.writeString(
+                        PendingRelease.TRUNK_FIELD_NUMBER, directive.instance().trunk());
                 output.writeContent(PendingRelease.DIRECTIVE_FIELD_NUMBER, directive.encoded());
+                output.writeFixed64(
+                        PendingRelease.INSTANCE_ID_FIELD_NUMBER,
+                        directive.instance().id());
                 output.endContent(start);
             }
         }
@@ -125,7 +130,8 @@ public final class PendingReleases {
 
     private static LegDirective decodeDirective(ByteString encoded) {
         PendingRelease release = Messages.parseMessage(PendingRelease.parser(), encoded);
-        return LegDirective.encodeDirective(release.getTrunk(), release.getDirective());
+        return LegDirective.encodeDirective(
+                new InstanceKey(release.getTrunk(), release.getInstanceId()), release.getDirective());
     }
 
     /** An encoded {@link PendingRelease}, and the application that is charged for it, which no snapshot stores. */

@@ -28,20 +28,19 @@ public final class DirectiveBatches {
     }
 
     /** Adds {@code directive} to the batch of {@code message}, before the caller adds it to the message. */
-    void addDirective(TrunkMessage.Builder message, LegDirective directive, Sender sender) {
+    void addDirective(TrunkMessage.Builder message, Instance receiver, LegDirective directive, Sender sender) {
         if (message.getDirectiveBatch() == 0) {
             message.setDirectiveBatch(++lastNumber).setDirectiveAcksOptional(message.getDirectivesCount() == 0);
-            batchesByNumber.put(
-                    lastNumber, new Batch(directive.trunk(), scheduler.getMonotonicMicros() + timeoutMicros));
+            batchesByNumber.put(lastNumber, new Batch(receiver, scheduler.getMonotonicMicros() + timeoutMicros));
         }
         Batch batch = batchesByNumber.get(message.getDirectiveBatch());
         (directive.release() ? batch.releases : batch.updates)
                 .add(new SentDirective(directive.dropLargeContent(), sender));
     }
 
-    void handleAck(String trunk, long number) {
+    void handleAck(Instance sender, long number) {
         Batch batch = batchesByNumber.get(number);
-        if (batch != null && batch.trunk.equals(trunk)) {
+        if (batch != null && batch.receiver.equals(sender)) {
             batchesByNumber.remove(number);
             for (SentDirective sent : batch.releases) {
                 sent.sender().onReleaseAcknowledged(sent.directive());
@@ -70,13 +69,13 @@ public final class DirectiveBatches {
     private record SentDirective(LegDirective directive, Sender sender) {}
 
     private static final class Batch {
-        final String trunk;
+        final Instance receiver;
         final long deadlineMicros;
         final List<SentDirective> updates = new ArrayList<>();
         final List<SentDirective> releases = new ArrayList<>();
 
-        Batch(String trunk, long deadlineMicros) {
-            this.trunk = trunk;
+        Batch(Instance receiver, long deadlineMicros) {
+            this.receiver = receiver;
             this.deadlineMicros = deadlineMicros;
         }
     }

@@ -1,138 +1,146 @@
 package io.callswitch.shard.trunk;
 
-import io.callswitch.protocol.Trunks;
-import io.callswitch.protocol.proto.ClusterNode;
-import io.callswitch.protocol.proto.DirectiveContext;
-import io.callswitch.protocol.proto.ProgressReport;
-import io.callswitch.protocol.proto.TrunkHeartbeat;
-import io.callswitch.shard.proto.TrunkProgress;
+import io.callswitch.protocol.InstanceKey;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** What one switch node knows of one trunk. Durations are counted in ticks, so they exclude the node's own pauses. */
+/** The instances of one trunk that a switch node tracks, and the choice among them. */
 final class Trunk {
-    /** Two and a half heartbeat intervals. */
-    private static final long LINK_TIMEOUT_MICROS = 2_500_000;
+    /** Two intervals of the reports. */
+    private static final long MAX_RESPONSIVE_MICROS = 500_000;
 
     final String name;
-    final String peerId;
-    final PartialProgress partialProgress = new PartialProgress();
 
-    /** The time online since the last message from the trunk, direct or relayed, or else since its first directive. */
-    long inactiveMicros;
+    /** Stands for the legs from before format 4 while there is no {@link #oldest} instance, and times them out. */
+    final Instance oldestPlaceholder;
 
-    /** The time since the last direct message. */
-    long linkInactiveMicros = LINK_TIMEOUT_MICROS;
+    /** Times out the legs that wait for an instance. It is never reachable. */
+    final Instance unassignedPlaceholder;
 
-    /** The time since the last direct progress report. */
-    long unansweredMicros;
+    private final Long2ObjectLinkedOpenHashMap<Instance> instancesById = new Long2ObjectLinkedOpenHashMap<>();
+    private @Nullable Instance oldest;
 
-    /** The time online without contact before {@link #inactiveMicros} started, or -1 once the trunk has sent a message. */
-    long initialInactiveMicros;
+    /** The monotonic time after which no instance before {@link #oldest} has sent a message. */
+    private long oldestSinceMicros = Long.MIN_VALUE / 2;
 
-    /** The number of timeouts that have ended legs since the last {@code resetInactivity}. */
-    int timeoutCount;
-
-    /** The last node that relayed a heartbeat. */
-    @Nullable
-    String relayNodeId;
-
-    List<ClusterNode> announcedNodes = List.of();
-
-    /** The last heartbeat, or null if directives may have been dropped since. */
-    @Nullable
-    TrunkHeartbeat heartbeat;
-
-    @Nullable
-    TrunkProgress progress;
-
-    /** The round trip of the last progress request, whose report waits behind the trunk's signals. */
-    long roundTripMicros;
-
-    /** The size of the directives that {@link TrunkEndpoint#sendDirective} has sent in this tick. */
-    long sentDirectiveBytes;
-
-    long instanceId;
-
-    /** The monotonic time after which no directive can have reached a process before {@link #instanceId}. */
-    long previousContactEndMicros;
+    private int selectionCount;
 
     Trunk(String name, long initialInactiveMicros) {
         this.name = name;
-        this.peerId = Trunks.toPeerId(name);
-        this.initialInactiveMicros = initialInactiveMicros;
+        oldestPlaceholder = new Instance(new InstanceKey(name, InstanceKey.OLDEST), initialInactiveMicros);
+        unassignedPlaceholder = new Instance(new InstanceKey(name, InstanceKey.UNASSIGNED), Long.MAX_VALUE / 4);
     }
 
-    /** Returns whether the direct link works in both directions. A link can be cut toward the trunk before its first report. */
-    boolean isLinked() {
-        return isInboundLinked() && unansweredMicros < LINK_TIMEOUT_MICROS;
+    /** Returns the processes, without the placeholders. */
+    Collection<Instance> getInstances() {
+        return instancesById.values();
     }
 
-    boolean isInboundLinked() {
-        return linkInactiveMicros < LINK_TIMEOUT_MICROS;
+    List<Instance> listWithPlaceholders() {
+        var instances = new ArrayList<>(getInstances());
+        instances.add(oldestPlaceholder);
+        instances.add(unassignedPlaceholder);
+        return instances;
     }
 
-    /** A report shows that requests reach the trunk. A link that was silent gets the time to bring one. */
-    void recordDirectMessage(boolean hasReport) {
-        unansweredMicros = hasReport || !isInboundLinked() ? 0 : unansweredMicros;
-        linkInactiveMicros = 0;
-    }
-
-    boolean hasSentMessage() {
-        return initialInactiveMicros < 0;
-    }
-
-    boolean isReachable() {
-        return initialInactiveMicros + inactiveMicros < TrunkEndpoint.REACHABILITY_TIMEOUT_MICROS;
-    }
-
-    /** Returns the time since a directive could last reach the trunk, which is negative while one still can. */
-    long getMicrosSinceContact() {
-        return inactiveMicros + (hasSentMessage() ? -TrunkEndpoint.REACHABILITY_TIMEOUT_MICROS : initialInactiveMicros);
-    }
-
-    /** Records a message at the monotonic time {@code nowMicros}. {@code senderInstanceId} is 0 if it has no heartbeat. */
-    void recordMessage(long senderInstanceId, long nowMicros) {
-        if (senderInstanceId != 0 && senderInstanceId != instanceId) {
-            instanceId = senderInstanceId;
-            previousContactEndMicros = nowMicros - getMicrosSinceContact();
+    /** Returns the process that has the legs of {@code id}, or else its placeholder, or else null. */
+    @Nullable
+    Instance findInstance(long id) {
+        if (id == InstanceKey.OLDEST) {
+            return oldest == null ? oldestPlaceholder : oldest;
         }
-        initialInactiveMicros = -1;
-        resetInactivity();
+        return id == InstanceKey.UNASSIGNED ? unassignedPlaceholder : instancesById.get(id);
     }
 
-    void resetInactivity() {
-        initialInactiveMicros = Math.min(0, initialInactiveMicros);
-        inactiveMicros = 0;
-        timeoutCount = 0;
+    /** Another node may have chosen the instance, so it counts as reachable until the relays have had the time to find it. */
+    Instance addInstance(long id) {
+        var instance = new Instance(new InstanceKey(name, id), /* initialInactiveMicros= */ 0);
+        instancesById.put(id, instance);
+        return instance;
     }
 
-    /** {@code timeMicros} is the cluster's time at the monotonic time {@code nowMicros}. */
-    DirectiveContext createDirectiveContext(long timeMicros, long nowMicros) {
-        return DirectiveContext.newBuilder()
-                .setTimeMicros(timeMicros)
-                .setInstanceId(instanceId)
-                .setPreviousContactEndMicros(timeMicros - (nowMicros - previousContactEndMicros))
-                .build();
-    }
-
-    /** Sets and returns {@link #progress}. {@code timeMicros} is the cluster's time at the monotonic time {@code nowMicros}. */
-    TrunkProgress recordProgress(ProgressReport report, long timeMicros, long nowMicros) {
-        long requestedAtMicros = report.getRequest().getTimeMicros();
-        // Counted from the receipt, a delay cannot move the start back to the legs of an earlier process.
-        long startedAtMicros = timeMicros - report.getUptimeMicros();
-
-        if (report.getInstanceId() == instanceId) {
-            // The process also has the legs that were created while the trunk had none.
-            startedAtMicros = Math.min(startedAtMicros, timeMicros - (nowMicros - previousContactEndMicros));
+    void removeInstance(Instance instance) {
+        instancesById.remove(instance.key.id());
+        if (isOldest(instance)) {
+            oldestSinceMicros = instance.getLastMessageMicros();
+            oldest = null;
         }
-        progress = TrunkProgress.newBuilder()
-                .setTrunk(name)
-                .setInstanceId(report.getInstanceId())
-                .setStartedAtMicros(startedAtMicros)
-                .setConfirmedThroughMicros(requestedAtMicros - report.getSignalAgeMicros())
-                .build();
-        partialProgress.recordReport(progress, report);
-        return progress;
+    }
+
+    boolean isOldest(Instance instance) {
+        return instance.equals(oldest);
+    }
+
+    long getOldestSinceMicros() {
+        return oldestSinceMicros;
+    }
+
+    /** Returns whether {@code sender} has become the oldest instance. One that is only unreachable keeps that role. */
+    boolean updateOldest(Instance sender) {
+        Instance previous = oldest;
+        if (isOldest(sender)
+                || !sender.isAlive()
+                || (previous != null && !isDead(previous) && !sender.isOlderThan(previous))) {
+            return false;
+        }
+        if (previous != null && isDead(previous)) {
+            oldestSinceMicros = previous.getLastMessageMicros();
+        }
+        oldest = sender;
+        return true;
+    }
+
+    /** Returns whether there is evidence that the process has ended. Any later message refutes it. */
+    boolean isDead(Instance instance) {
+        return instance.hasExited() || instance.isStopped() || (!instance.isReachable() && isReplaced(instance));
+    }
+
+    boolean isReplaced(Instance instance) {
+        return getInstances().stream().anyMatch(other -> other.replaces(instance));
+    }
+
+    /** Returns whether other nodes should be asked for the heartbeat of {@code instance}. */
+    boolean needsRelay(Instance instance) {
+        if (instance.equals(oldestPlaceholder)) {
+            return oldest == null || isDead(oldest);
+        }
+        if (instance.equals(unassignedPlaceholder)) {
+            return getInstances().stream().noneMatch(Instance::acceptsLegs);
+        }
+        return !instance.isLinked() && !instance.isStopped();
+    }
+
+    void recordMessage(Instance sender, long nowMicros) {
+        sender.recordMessage(nowMicros);
+        if (isOldest(sender)) {
+            oldestPlaceholder.recordMessage(nowMicros);
+        }
+        if (sender.acceptsLegs()) {
+            unassignedPlaceholder.resetInactivity();
+        }
+    }
+
+    /** Returns an instance other than {@code excluded} that takes new legs. Those of the best rank take turns. */
+    @Nullable
+    Instance selectInstance(String localSite, @Nullable Instance excluded) {
+        var best = new ArrayList<Instance>(instancesById.size());
+        int bestRank = 0;
+        for (Instance instance : getInstances()) {
+            if (instance.acceptsLegs() && !instance.equals(excluded)) {
+                int rank = (instance.inactiveMicros <= MAX_RESPONSIVE_MICROS ? 2 : 0)
+                        + (instance.getStatus().getSite().equals(localSite) ? 1 : 0);
+                if (rank > bestRank) {
+                    best.clear();
+                    bestRank = rank;
+                }
+                if (rank == bestRank) {
+                    best.add(instance);
+                }
+            }
+        }
+        return best.isEmpty() ? null : best.get(Math.floorMod(selectionCount++, best.size()));
     }
 }

@@ -7,9 +7,10 @@ import io.callswitch.protocol.proto.ProgressRequest;
 import io.callswitch.protocol.proto.Signal;
 import io.callswitch.protocol.proto.TrunkMessage;
 import io.callswitch.shard.loop.LoopNetworks;
-import java.util.Arrays;
+import java.util.function.IntFunction;
 import java.util.function.IntUnaryOperator;
 import java.util.function.ObjIntConsumer;
+import java.util.stream.IntStream;
 
 /**
  * Divides a {@link TrunkMessage} among a node's shard loops, each of which has its own {@link TrunkEndpoint}. A signal or an
@@ -25,33 +26,49 @@ public record TrunkMessageSplitter(String nodeId, int loopCount, IntUnaryOperato
             output.accept(message, 0);
             return;
         }
-        TrunkMessage common = message.toBuilder()
-                .clearSignals()
-                .clearDirectiveAcks()
-                .clearProgressReports()
-                .build();
         var parts = new TrunkMessage.Builder[loopCount];
-        Arrays.setAll(parts, _ -> common.toBuilder());
+        IntFunction<TrunkMessage.Builder> obtainPart = index -> {
+            if (parts[index] == null) {
+                parts[index] = copyCommonFields(message);
+            }
+            return parts[index];
+        };
         for (Signal signal : message.getSignalsList()) {
-            parts[selectLoop.applyAsInt(CallIds.parseShard(signal.getCallId()))].addSignals(signal);
+            obtainPart.apply(selectLoopOfCall(signal.getCallId())).addSignals(signal);
         }
         for (DirectiveAck ack : message.getDirectiveAcksList()) {
-            parts[selectLoop.applyAsInt(CallIds.parseShard(ack.getCallId()))].addDirectiveAcks(ack);
+            obtainPart.apply(selectLoopOfCall(ack.getCallId())).addDirectiveAcks(ack);
         }
+        message.getHandoffsList().forEach(handoff -> obtainPart.apply(0).addHandoffs(handoff));
         for (ProgressReport report : message.getProgressReportsList()) {
             ProgressRequest request = report.getRequest();
             if (!request.getNodeId().equals(nodeId)) {
-                parts[0].addProgressReports(report);
+                obtainPart.apply(0).addProgressReports(report);
             } else if (!request.getCallId().isEmpty()) {
-                parts[selectLoop.applyAsInt(request.getShard())].addProgressReports(report);
+                obtainPart.apply(selectLoop.applyAsInt(request.getShard())).addProgressReports(report);
             } else {
-                Arrays.stream(parts).forEach(part -> part.addProgressReports(report));
+                IntStream.range(0, loopCount)
+                        .forEach(index -> obtainPart.apply(index).addProgressReports(report));
             }
         }
+        boolean concernsAllLoops = message.hasHeartbeat() || message.getDirectiveBatchAcksCount() > 0;
         for (int index = 0; index < loopCount; index++) {
-            // An empty part still shows that the trunk is reachable.
-            output.accept(parts[index].build(), index);
+            if (concernsAllLoops || parts[index] != null) {
+                output.accept(obtainPart.apply(index).build(), index);
+            }
         }
+    }
+
+    private int selectLoopOfCall(String callId) {
+        return selectLoop.applyAsInt(CallIds.parseShard(callId));
+    }
+
+    private static TrunkMessage.Builder copyCommonFields(TrunkMessage message) {
+        return message.toBuilder()
+                .clearSignals()
+                .clearDirectiveAcks()
+                .clearProgressReports()
+                .clearHandoffs();
     }
 
     /** {@link TrunkLinks#relayMessage} sends each of these in a message of its own. */

@@ -4,9 +4,7 @@ import io.callswitch.protocol.Problem;
 import io.callswitch.protocol.Trunks;
 import io.callswitch.protocol.proto.Signal;
 import io.callswitch.protocol.proto.SignalAck;
-import io.callswitch.protocol.proto.TrunkMessage;
 import io.callswitch.shard.routing.Attempt;
-import io.callswitch.shard.routing.Outbox;
 import io.callswitch.shard.routing.Reply;
 import io.callswitch.shard.routing.ShardRequest;
 import java.util.function.Consumer;
@@ -26,31 +24,28 @@ final class TrunkSignals {
 
     private final Consumer<Attempt> localOwners;
     private final SignalRouter router;
-    private final Outbox<TrunkMessage.Builder> outbox;
+    private final TrunkLinks links;
     private final long maxPendingBytes;
     private long pendingBytes;
 
-    TrunkSignals(
-            Consumer<Attempt> localOwners,
-            SignalRouter router,
-            Outbox<TrunkMessage.Builder> outbox,
-            long maxPendingBytes) {
+    TrunkSignals(Consumer<Attempt> localOwners, SignalRouter router, TrunkLinks links, long maxPendingBytes) {
 
         this.localOwners = localOwners;
         this.router = router;
-        this.outbox = outbox;
+        this.links = links;
         this.maxPendingBytes = maxPendingBytes;
     }
 
     /** If too many local attempts are unanswered, the signal goes to the router, which has timeouts and its own limit. */
-    void handleSignal(String trunkName, String peerId, Signal received) {
+    void handleSignal(Instance sender, Signal received) {
+        String trunkName = sender.key.trunk();
         Signal signal =
                 received.getSerializedSize() <= MAX_SIGNAL_BYTES ? received : removeContent(trunkName, received);
         if (signal.getSerializedSize() > MAX_SIGNAL_BYTES) {
             // No leg has such an id.
             return;
         }
-        var attempt = new LocalAttempt(ShardRequest.ofSignal(signal, trunkName), peerId);
+        var attempt = new LocalAttempt(ShardRequest.ofSignal(signal, trunkName), sender);
         pendingBytes += attempt.sizeBytes;
         if (pendingBytes <= maxPendingBytes) {
             localOwners.accept(attempt);
@@ -77,19 +72,19 @@ final class TrunkSignals {
                 .build();
     }
 
-    private void sendAck(String peerId, SignalAck.Builder builder) {
+    private void sendAck(Instance receiver, SignalAck.Builder builder) {
         SignalAck ack = builder.build();
-        outbox.obtainBuilder(peerId, ack.getSerializedSize()).addSignalAcks(ack);
+        links.obtainMessage(receiver, ack.getSerializedSize()).addSignalAcks(ack);
     }
 
     private final class LocalAttempt implements Attempt {
         private final ShardRequest request;
-        private final String peerId;
+        private final Instance sender;
         private final int sizeBytes;
 
-        LocalAttempt(ShardRequest request, String peerId) {
+        LocalAttempt(ShardRequest request, Instance sender) {
             this.request = request;
-            this.peerId = peerId;
+            this.sender = sender;
             this.sizeBytes = request.estimateSizeBytes();
         }
 
@@ -100,7 +95,7 @@ final class TrunkSignals {
 
         @Override
         public void sendReply(Reply reply) {
-            if (reply instanceof Reply.SignalSaved || reply instanceof Reply.Failed) {
+            if (reply instanceof Reply.SignalSaved || reply instanceof Reply.Failed || reply instanceof Reply.Fenced) {
                 pendingBytes -= sizeBytes;
                 handleFinalReply(reply);
             } else {
@@ -117,14 +112,16 @@ final class TrunkSignals {
         private void handleFinalReply(Reply reply) {
             if (reply instanceof Reply.Failed(Problem problem)) {
                 handleFailure(problem);
+            } else if (reply instanceof Reply.Fenced(long epoch)) {
+                sendAck(sender, createAck().setFencedByEpoch(epoch));
             } else {
-                sendAck(peerId, createConfirmation());
+                sendAck(sender, createConfirmation());
             }
         }
 
         private void handleFailure(Problem failure) {
             switch (failure.code().getOutcome()) {
-                case REJECTED, EXPIRED -> sendAck(peerId, createRejection());
+                case REJECTED, EXPIRED -> sendAck(sender, createRejection());
                 // The trunk resends what is unconfirmed.
                 case REFUSED, UNKNOWN -> {}
             }
@@ -142,7 +139,9 @@ final class TrunkSignals {
         }
 
         private SignalAck.Builder createAck() {
-            return SignalAck.newBuilder().setLegId(request.getSignal().getLegId());
+            return SignalAck.newBuilder()
+                    .setLegId(request.getSignal().getLegId())
+                    .setEpoch(request.getSignal().getEpoch());
         }
     }
 }

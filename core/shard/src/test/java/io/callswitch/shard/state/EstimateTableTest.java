@@ -3,6 +3,7 @@ package io.callswitch.shard.state;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.callswitch.calls.Transition;
+import io.callswitch.protocol.InstanceKey;
 import io.callswitch.protocol.proto.CallState;
 import io.callswitch.protocol.proto.Estimate;
 import io.callswitch.protocol.proto.Leg;
@@ -22,11 +23,13 @@ class EstimateTableTest {
         applyEntry(1, createControl("c0-1-1", "800"));
         state = ShardState.restoreSnapshot(0, RETENTION, state.captureSnapshot().get());
         applyEntry(EstimateTable.LIFETIME_MICROS, Control.newBuilder());
-        assertThat(state.getEstimates().getKeys("carrier")).containsExactly("c0-1-1");
+        assertThat(state.getEstimates().getKeys(new InstanceKey("carrier", InstanceKey.OLDEST)))
+                .containsExactly("c0-1-1");
         assertThat(state.hasExpiredRecords(EstimateTable.LIFETIME_MICROS + 1)).isTrue();
 
         applyEntry(EstimateTable.LIFETIME_MICROS + 1, Control.newBuilder());
-        assertThat(state.getEstimates().getKeys("carrier")).isEmpty();
+        assertThat(state.getEstimates().getKeys(new InstanceKey("carrier", InstanceKey.OLDEST)))
+                .isEmpty();
         assertThat(state.getCalls().getMemoryUsage().getTotalBytes()).isZero();
     }
 
@@ -37,7 +40,8 @@ class EstimateTableTest {
             applyEntry(1, createControl(legId, number));
         }
 
-        assertThat(state.getEstimates().getKeys("carrier")).containsExactly("c0-2-1", "c0-3-1");
+        assertThat(state.getEstimates().getKeys(new InstanceKey("carrier", InstanceKey.OLDEST)))
+                .containsExactly("c0-2-1", "c0-3-1");
     }
 
     @Test

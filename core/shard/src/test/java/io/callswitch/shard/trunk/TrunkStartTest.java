@@ -2,6 +2,7 @@ package io.callswitch.shard.trunk;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.callswitch.protocol.proto.InstanceStatus;
 import io.callswitch.protocol.proto.ProgressReport;
 import io.callswitch.protocol.proto.ProgressRequest;
 import org.junit.jupiter.api.Test;
@@ -18,8 +19,13 @@ class TrunkStartTest {
                 .setUptimeMicros(5 * SECOND)
                 .build();
 
-        assertThat(new Trunk("carrier", 0)
-                        .recordProgress(report, 105 * SECOND, 0)
+        var trunk = new Trunk("carrier", 0);
+        Instance instance = trunk.addInstance(7);
+        instance.recordMessage(0);
+        instance.recordStatus(InstanceStatus.getDefaultInstance(), 0);
+        trunk.updateOldest(instance);
+
+        assertThat(ProgressReports.createProgress(trunk, instance, report, 105 * SECOND, 105 * SECOND)
                         .getStartedAtMicros())
                 .isEqualTo(100 * SECOND);
     }

@@ -177,6 +177,11 @@ public final class Command {
         return with("trunk", trunk);
     }
 
+    /** Gives the leg of an {@code incoming} command to the process of its trunk that has the phone. */
+    public Command withTrunkInstance(String instanceId) {
+        return with("trunk_instance", instanceId);
+    }
+
     public Command withAttributes(Map<String, ?> attributes) {
         return with("attributes", attributes);
     }

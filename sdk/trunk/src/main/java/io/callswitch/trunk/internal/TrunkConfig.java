@@ -35,7 +35,8 @@ public record TrunkConfig(
         Map<String, HostPort> switchNodes,
         @Nullable Map<String, HostPort> dialAddresses,
         @Nullable Path recordFile,
-        @Nullable String site) {
+        @Nullable String site,
+        @Nullable String instanceName) {
     public TrunkConfig {
         checkPresent(trunk, "trunk");
         checkPresent(clusterId, "cluster_id");
@@ -50,7 +51,8 @@ public record TrunkConfig(
 
     public TrunkSettings createSettings() {
         return TrunkSettings.createDefault()
-                .withSite(Objects.requireNonNullElse(site, "").strip());
+                .withSite(Objects.requireNonNullElse(site, "").strip())
+                .withInstanceName(Objects.requireNonNullElse(instanceName, "").strip());
     }
 
     /** Returns a network that dials every switch node, and must be used only on {@code scheduler}. */

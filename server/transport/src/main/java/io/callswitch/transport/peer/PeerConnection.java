@@ -16,6 +16,7 @@ import io.netty.handler.codec.ByteToMessageDecoder;
 import java.io.IOException;
 import java.net.ProtocolException;
 import java.net.SocketTimeoutException;
+import java.util.HexFormat;
 import java.util.List;
 
 /** One socket to a peer: framing, the handshake and detection of a half-open connection. */
@@ -32,6 +33,7 @@ final class PeerConnection extends ByteToMessageDecoder {
     private boolean closed;
     private boolean sentInInterval;
     private boolean trunk;
+    private String peerId = "";
     private int idleIntervalCount;
 
     /** Receives a connection's events. */
@@ -65,8 +67,18 @@ final class PeerConnection extends ByteToMessageDecoder {
                 .createLink(marker -> marker.writeTo(writer.startFrame(Frames.MARKER_CHANNEL, RoundMarker.BYTES)));
     }
 
+    /** Returns the id under which this process addresses the authenticated peer. */
     String getPeerId() {
-        return handshake.getRemoteHello().getPeerId();
+        return peerId;
+    }
+
+    /** The instances of a trunk share a peer id. Those of release 0.3.0 cannot run together, and replace each other's connections. */
+    private String derivePeerId() {
+        String helloId = handshake.getRemoteHello().getPeerId();
+        return Trunks.isTrunk(helloId) && getPeerRelease().maxFormat() >= 4
+                ? Trunks.toConnectionId(
+                        helloId, HexFormat.of().toHexDigits(getPeerProcessId().hashCode()))
+                : helloId;
     }
 
     String getPeerProcessId() {
@@ -171,6 +183,7 @@ final class PeerConnection extends ByteToMessageDecoder {
         if (!authenticated) {
             authenticated = handshake.handleFrame(payload.nioBuffer(), this::sendControlFrame);
             if (authenticated) {
+                peerId = derivePeerId();
                 idleIntervalCount = 0;
                 ConnectionLimiter.markAuthenticated(socket);
                 writer.enableDirectOutput();

@@ -83,8 +83,8 @@ class PeerNetworkTest {
         dialer.connectTo(listener);
         listener.scheduler.close();
         var restarted = new Peer(createCredentials("a"), listener.port);
-        await().until(() -> restarted.isWritable("trunk:t"));
-        restarted.sendText("trunk:t", TRUNK, "again");
+        await().until(() -> restarted.listConnections("trunk:t").size() == 1);
+        restarted.sendText(restarted.listConnections("trunk:t").getFirst(), TRUNK, "again");
         dialer.waitForMessages(List.of("a:again"));
     }
 
@@ -139,7 +139,7 @@ class PeerNetworkTest {
 
         node.scheduler.runAndWait(() -> node.network.getFormats().raiseActiveFormat(8));
         trunk.waitForRefusal("a", new Release("later", 7, 8));
-        assertThat(node.isWritable("trunk:t")).isFalse();
+        assertThat(node.listConnections("trunk:t")).isEmpty();
     }
 
     @Test
@@ -168,6 +168,18 @@ class PeerNetworkTest {
     }
 
     @Test
+    void keepsAConnectionForEachInstanceOfATrunk() {
+        Peer node = startPeer("a");
+        List<Peer> instances = List.of(startPeer("trunk:t"), startPeer("trunk:t"));
+        instances.forEach(instance -> instance.connectTo(node));
+        await().until(() -> node.listConnections("trunk:t").size() == 2);
+
+        node.listConnections("trunk:t").forEach(connectionId -> node.sendText(connectionId, TRUNK, "directive"));
+
+        instances.forEach(instance -> instance.waitForMessages(List.of("a:directive")));
+    }
+
+    @Test
     void limitsATrunkToItsChannel() {
         Peer node = startPeer("a");
         Peer trunk = startPeer("trunk:t");
@@ -175,7 +187,7 @@ class PeerNetworkTest {
         trunk.sendText("a", TRUNK, "signal");
         trunk.sendText("a", REQUESTS, "command");
         await().until(() -> node.getMetric("peer_connection_failures") > 0);
-        assertThat(node.messages).containsExactly("trunk:t:signal");
+        assertThat(node.messages).singleElement().asString().matches("trunk:t/[0-9a-f]{8}:signal");
     }
 
     @Test
@@ -266,7 +278,16 @@ class PeerNetworkTest {
 
         void connectTo(Peer target) {
             dial(target);
-            await().until(() -> isWritable(target.id) && target.isWritable(id));
+            await().until(() ->
+                    isWritable(target.id) && !target.listConnections(id).isEmpty());
+        }
+
+        /** Returns the writable connections of all processes that have the peer id {@code peerId}. */
+        List<String> listConnections(String peerId) {
+            return scheduler.callAndWait(() -> network.getFormats().getConnectedPeers().keySet().stream()
+                    .filter(connectionId -> connectionId.equals(peerId) || connectionId.startsWith(peerId + "/"))
+                    .filter(network::isWritable)
+                    .toList());
         }
 
         boolean isWritable(String peerId) {

@@ -118,7 +118,7 @@ public final class ApiClient {
 
     /** {@code baseVersion} is the {@code directive_version_base} of the addressed call. */
     public void submitSignal(Signal signal, long baseVersion) {
-        SimulatedPhones.recordSignal(
+        PhoneRecorder.recordSignal(
                 checker,
                 signal,
                 signal.getCallSequence() == 0 ? Checker.NO_VERSION : baseVersion + signal.getCallSequence());

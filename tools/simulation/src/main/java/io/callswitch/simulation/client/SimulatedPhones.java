@@ -1,172 +1,174 @@
 package io.callswitch.simulation.client;
 
-import io.callswitch.calls.json.EnumNames;
-import io.callswitch.checker.Checker;
 import io.callswitch.phones.PhoneSimulator;
 import io.callswitch.protocol.Trunks;
-import io.callswitch.protocol.proto.Directive;
+import io.callswitch.protocol.proto.Event;
+import io.callswitch.protocol.proto.EventType;
 import io.callswitch.protocol.proto.Role;
 import io.callswitch.protocol.proto.Signal;
-import io.callswitch.protocol.proto.TrunkMessage;
 import io.callswitch.simulation.cluster.SimulatedCluster;
 import io.callswitch.simulation.cluster.SimulatedNode;
 import io.callswitch.testkit.SimulatedMachine;
-import io.callswitch.trunkclient.PhoneRecord;
 import io.callswitch.trunkclient.TrunkClient;
 import io.callswitch.trunkclient.TrunkLeg;
 import io.callswitch.trunkclient.TrunkSettings;
 import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
-import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import java.util.stream.Stream;
 
-/** The production phone simulator on a machine of its own, with its signals and phone records passed to the checker. */
+/** The production phone simulator, as one or more instances on machines of their own. */
 public final class SimulatedPhones {
     private static final TrunkSettings SETTINGS = TrunkSettings.createDefault().withProbeIntervalMicros(10_000_000);
-    private static final long MAX_CLUSTER_TIME_ERROR_MICROS = 300_000;
+
+    private static final long ADOPTION_TIMEOUT_MICROS = 3_000_000;
 
     private final SimulatedCluster cluster;
-    private final Checker checker;
-    private final SimulatedMachine machine;
     private final boolean restartable;
-    private final Map<String, Long> recordedSequencesByLegId = new HashMap<>();
+    private final PhoneRecorder recorder;
+    private final List<Instance> instances = new ArrayList<>();
+    private final List<String> endedLegIds = new ArrayList<>();
+    private int machineCount;
+    private boolean hasLostRecords;
 
-    /** A later process reuses the unconfirmed signal numbers of these legs, so their signals cannot be attributed. */
-    private final Set<String> interruptedLegIds = new HashSet<>();
+    /** One process. */
+    public record Instance(SimulatedMachine machine, PhoneSimulator simulator) {
+        public TrunkClient getTrunk() {
+            return simulator.getTrunk();
+        }
 
-    private final Set<String> directedLegIds = new HashSet<>();
-    private final Set<String> unusedLegIds = new HashSet<>();
+        @Override
+        public String toString() {
+            return "instance " + getTrunk().getInstanceId() + " on " + machine.getId();
+        }
+    }
 
-    /** A cut can keep these from ever being sent, but a corrected bill counts them. */
-    private final Map<String, List<Signal>> scriptedSignalsByLegId = new HashMap<>();
-
-    private TrunkClient trunk;
-
-    /** Set once so many clocks were wrong that their median was, after which no bill's time is compared with a phone's clock. */
-    private boolean clusterTimeWrong;
-
-    /** If the phones are {@code restartable}, a signal is recorded once it is confirmed, and otherwise when it is sent. */
+    /** Only if the phones are {@code restartable} may an instance lose signals, by a kill or by being fenced. */
     public SimulatedPhones(SimulatedCluster cluster, boolean restartable) {
         this.cluster = cluster;
-        this.checker = cluster.getChecker();
-        this.machine = cluster.getSimulation().addMachine(Trunks.toPeerId(Trunks.SIMULATOR));
         this.restartable = restartable;
-        if (cluster.hasSites()) {
-            moveToSite(cluster.drawSite());
-        }
-        cluster.getSimulation().getNetwork().addInterceptor(envelope -> {
-            if (envelope.message() instanceof TrunkMessage message && message.hasDirectiveContext()) {
-                long errorMicros = message.getDirectiveContext().getTimeMicros() - machine.getWallMicros();
-                clusterTimeWrong |= Math.abs(errorMicros) > MAX_CLUSTER_TIME_ERROR_MICROS;
-            }
-            return true;
-        });
-        if (!restartable) {
-            cluster.getSimulation().getNetwork().addInterceptor(envelope -> {
-                if (envelope.message() instanceof TrunkMessage message) {
-                    message.getSignalsList().forEach(this::recordNewSignal);
-                }
-                return true;
-            });
-        }
-        trunk = startProcess();
+        this.recorder = new PhoneRecorder(cluster, restartable, this::listTrunks);
+        cluster.getHistory().addListener(this::observeEvent);
+        addInstance();
     }
 
+    /** Returns the running instances, oldest first. */
+    public List<Instance> getInstances() {
+        return List.copyOf(instances);
+    }
+
+    public List<TrunkClient> listTrunks() {
+        return instances.stream().map(Instance::getTrunk).toList();
+    }
+
+    /** Returns the oldest running instance. */
     public TrunkClient getTrunk() {
-        return trunk;
-    }
-
-    public void sendSignal(TrunkLeg phone, Signal.Builder signal) {
-        scriptedSignalsByLegId
-                .computeIfAbsent(phone.getLegId(), _ -> new ArrayList<>())
-                .add(trunk.sendSignal(phone, signal));
-    }
-
-    public String getSite() {
-        return cluster.getSites().getSite(machine.getId());
-    }
-
-    /** Gives the trunk's machine the delays and cuts of {@code site}. */
-    public void moveToSite(String site) {
-        cluster.addTrace("the trunk is in site " + site);
-        cluster.getSites().assignMachines(site, machine.getId());
+        return instances.getFirst().getTrunk();
     }
 
     public boolean isRestartable() {
         return restartable;
     }
 
-    /** Replaces the process, which loses every phone. */
-    public void restartProcess() {
-        interruptedLegIds.addAll(directedLegIds);
-        checker.recordTrunkRestart();
-        machine.crash();
-        trunk = startProcess();
+    /** Starts an instance on a new machine, in a random site. */
+    public Instance addInstance() {
+        if (machineCount == 1) {
+            cluster.getChecker().recordInstanceFaults();
+        }
+        String peerId = Trunks.toPeerId(Trunks.SIMULATOR);
+        SimulatedMachine machine = cluster.getSimulation()
+                .addMachine(
+                        machineCount++ == 0 ? peerId : Trunks.toConnectionId(peerId, Integer.toString(machineCount)));
+        if (cluster.hasSites()) {
+            moveToSite(machine, cluster.drawSite());
+        }
+        return startInstance(machine);
     }
 
-    static void recordSignal(Checker checker, Signal signal, long appliedVersion) {
-        checker.recordSignal(
-                signal.getLegId(),
-                signal.getSignalSequence(),
-                EnumNames.SIGNAL_TYPES.getName(signal.getType()),
-                signal.getOccurredAtMicros(),
-                signal.getDigit(),
-                appliedVersion);
-    }
-
-    private TrunkClient startProcess() {
+    /** Starts an instance that has the name of the previous one on {@code machine}. */
+    public Instance startInstance(SimulatedMachine machine) {
         List<String> switchNodeIds =
                 cluster.getNodes(Role.SWITCH).stream().map(SimulatedNode::getId).toList();
-        return machine.start(environment -> new PhoneSimulator(
-                        environment.scheduler(),
-                        environment.network(),
-                        switchNodeIds,
-                        SETTINGS.withSite(getSite()),
-                        new Recorder()))
-                .getTrunk();
+        TrunkSettings settings = SETTINGS.withSite(getSite(machine))
+                .withInstanceName(machine.getId())
+                .withAdoptionTimeoutMicros(restartable ? ADOPTION_TIMEOUT_MICROS : 0);
+        var instance = new Instance(
+                machine,
+                machine.start(environment -> new PhoneSimulator(
+                        environment.scheduler(), environment.network(), switchNodeIds, settings, recorder)));
+        instances.add(instance);
+        return instance;
     }
 
-    private void recordNewSignal(Signal signal) {
-        if (signal.getSignalSequence() > recordedSequencesByLegId.getOrDefault(signal.getLegId(), 0L)) {
-            recordedSequencesByLegId.put(signal.getLegId(), signal.getSignalSequence());
-            recordSignal(checker, signal, signal.getAppliedVersion());
+    /** Ends the process, which loses its phones and its records. Only if it {@code closesConnections} do the nodes notice at once. */
+    public void killInstance(Instance instance, boolean closesConnections) {
+        if (instances.remove(instance)) {
+            hasLostRecords = true;
+            recordLostRecords(Stream.concat(
+                    endedLegIds.stream(), instance.getTrunk().getLegs().stream().map(TrunkLeg::getLegId)));
+            if (closesConnections) {
+                instance.machine().crash();
+            } else {
+                instance.machine().losePower();
+            }
         }
     }
 
-    private final class Recorder implements TrunkClient.Listener {
-        @Override
-        public void onDirective(TrunkLeg leg, @Nullable Directive previous) {
-            directedLegIds.add(leg.getLegId());
-            if (previous == null && leg.isReleased()) {
-                unusedLegIds.add(leg.getLegId());
-            }
-        }
+    /** Replaces the oldest process, which loses every phone. */
+    public void restartProcess() {
+        Instance oldest = instances.getFirst();
+        killInstance(oldest, /* closesConnections= */ true);
+        startInstance(oldest.machine());
+    }
 
-        @Override
-        public void onSignalConfirmed(Signal signal) {
-            if (!interruptedLegIds.contains(signal.getLegId())) {
-                recordNewSignal(signal);
-                checker.recordSignalConfirmation(signal.getLegId(), signal.getSignalSequence());
-            }
-        }
+    /** Makes {@code adopter} take {@code leg} from its instance, as a standby would that also has the phone. */
+    public void takeLeg(Instance adopter, TrunkLeg leg) {
+        hasLostRecords = true;
+        recorder.markTaken(leg.getLegId());
+        cluster.getChecker().recordLostRecords(List.of(leg.getLegId()));
+        adopter.getTrunk().adoptLeg(leg.getCallId(), leg.getLegId());
+    }
 
-        @Override
-        public void onLegFinished(PhoneRecord phone) {
-            if (!interruptedLegIds.contains(phone.legId())) {
-                scriptedSignalsByLegId
-                        .getOrDefault(phone.legId(), List.of())
-                        .forEach(SimulatedPhones.this::recordNewSignal);
-                checker.recordPhone(new io.callswitch.checker.PhoneRecord(
-                        phone.legId(),
-                        phone.answeredAtMicros(),
-                        phone.hungUpAtMicros(),
-                        clusterTimeWrong ? 0 : phone.releasedAtMicros(),
-                        phone.playbackIds(),
-                        unusedLegIds.remove(phone.legId())));
+    /** Sends {@code signal} from a running instance that serves the phone, if there is one. It may have been fenced. */
+    public void sendSignal(String legId, Signal.Builder signal) {
+        List<Instance> serving = instances.stream()
+                .filter(instance -> {
+                    TrunkLeg leg = instance.getTrunk().getLeg(legId);
+                    return leg != null && leg.canSignal() && !instance.machine().isPaused();
+                })
+                .toList();
+        if (!serving.isEmpty()) {
+            TrunkClient trunk = (serving.size() == 1 ? serving.getFirst() : cluster.pickRandom(serving)).getTrunk();
+            recorder.addScriptedSignal(trunk.sendSignal(Objects.requireNonNull(trunk.getLeg(legId)), signal));
+        }
+    }
+
+    public String getSite(SimulatedMachine machine) {
+        return cluster.getSites().getSite(machine.getId());
+    }
+
+    /** Gives {@code machine} the delays and cuts of {@code site}. */
+    public void moveToSite(SimulatedMachine machine, String site) {
+        cluster.addTrace(machine.getId() + " is in site " + site);
+        cluster.getSites().assignMachines(site, machine.getId());
+    }
+
+    /** Until an instance has exited or was overruled, even a leg that reached none of them can be corrected. */
+    private void observeEvent(Event event) {
+        if (event.getType() == EventType.LEG_HANGUP
+                && !event.getBill().getLeg().getTrunk().equals(Trunks.MANUAL)) {
+            endedLegIds.add(event.getLegId());
+            if (hasLostRecords) {
+                recordLostRecords(Stream.of(event.getLegId()));
             }
         }
+    }
+
+    /** Tells the checker which of {@code legIds} no running instance knows. */
+    private void recordLostRecords(Stream<String> legIds) {
+        List<TrunkClient> trunks = listTrunks();
+        cluster.getChecker()
+                .recordLostRecords(legIds.filter(legId -> trunks.stream().noneMatch(trunk -> trunk.knowsLeg(legId)))
+                        .toList());
     }
 }

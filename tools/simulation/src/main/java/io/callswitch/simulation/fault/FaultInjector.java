@@ -18,25 +18,25 @@ import java.util.random.RandomGenerator;
 public final class FaultInjector {
     private final SimulatedCluster cluster;
     private final ClientNetwork clientNetwork;
-    private final SimulatedPhones phones;
     private final RandomGenerator random;
     private final ActiveFaults active;
     private final NetworkFaults network;
     private final ProcessFaults processes;
     private final DiskFaults disks;
     private final SiteFaults sites;
+    private final TrunkFaults trunk;
     private final Operator operator;
 
     public FaultInjector(SimulatedCluster cluster, ClientNetwork clientNetwork, SimulatedPhones phones) {
         this.cluster = cluster;
         this.clientNetwork = clientNetwork;
-        this.phones = phones;
         this.random = cluster.getRandom();
         this.active = new ActiveFaults(cluster);
         this.network = new NetworkFaults(cluster, active);
         this.processes = new ProcessFaults(cluster, active);
         this.disks = new DiskFaults(cluster, active);
         this.sites = new SiteFaults(cluster, active);
+        this.trunk = new TrunkFaults(cluster, phones, active, network);
         this.operator = new Operator(cluster, active);
         cluster.getSimulation().setFailureHandler(failure -> {
             if (!disks.isExpected(failure)) {
@@ -105,9 +105,7 @@ public final class FaultInjector {
         List<String> damagedSites = getDamagedSites();
         String site =
                 cluster.pickRandom(damagedSites.isEmpty() ? cluster.getSites().getNames() : damagedSites);
-        if (phones.getSite().equals(site)) {
-            phones.moveToSite(cluster.pickRandom(cluster.getOtherSites(site)));
-        }
+        trunk.evacuateSite(site);
         sites.injectLastingFault(site);
     }
 
@@ -161,8 +159,11 @@ public final class FaultInjector {
             case PAUSE -> processes.pauseNode(node);
             case PAUSED_SHARD_LOOP -> processes.pauseShardLoop(cluster.pickRandom(cluster.getNodes(Role.SWITCH)));
             case CLOCK_JUMP -> processes.jumpClock(node);
-            case TRUNK_RESTART -> restartTrunk();
-            case TRUNK_CUT -> network.cutTrunk();
+            case TRUNK_RESTART -> trunk.restartInstance();
+            case TRUNK_CUT -> trunk.cutInstance();
+            case TRUNK_PAUSE -> trunk.pauseInstance();
+            case TRUNK_DUPLICATE -> trunk.duplicateInstance();
+            case TRUNK_HANDOFF -> trunk.replaceInstance();
             case SLOW_DISK -> disks.slowDisk(node);
             case STALLED_DISK -> disks.stallDisk(node);
             case FULL_DISK -> disks.fillDisk(node);
@@ -180,12 +181,5 @@ public final class FaultInjector {
     private void loseClientMessages() {
         clientNetwork.setLossProbability(random.nextDouble(0.5));
         active.addFault("loss of requests and responses", () -> clientNetwork.setLossProbability(0));
-    }
-
-    private void restartTrunk() {
-        if (phones.isRestartable()) {
-            cluster.addTrace("restart of the trunk");
-            phones.restartProcess();
-        }
     }
 }

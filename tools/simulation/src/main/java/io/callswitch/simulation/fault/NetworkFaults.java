@@ -1,6 +1,5 @@
 package io.callswitch.simulation.fault;
 
-import io.callswitch.protocol.Trunks;
 import io.callswitch.runtime.Channel;
 import io.callswitch.simulation.cluster.SimulatedCluster;
 import io.callswitch.simulation.cluster.SimulatedNode;
@@ -17,7 +16,6 @@ import java.util.random.RandomGenerator;
 /** Faults of the links between nodes and the trunk. */
 final class NetworkFaults {
     private static final double MAX_PROBABILITY = 0.3;
-    private static final long MIN_TRUNK_CUT_MICROS = 3_000_000;
 
     private final SimulatedCluster cluster;
     private final ActiveFaults faults;
@@ -46,20 +44,6 @@ final class NetworkFaults {
     void isolateMachine() {
         String id = pickMachineId();
         partitionMachines(List.of(id), getOtherIds(List.of(id)));
-    }
-
-    /** Cuts the trunk off in one direction or both, for so long that actions run without its signals. */
-    void cutTrunk() {
-        List<String> trunk = List.of(Trunks.toPeerId(Trunks.SIMULATOR));
-        List<String> otherIds = getOtherIds(trunk);
-        long durationMicros = random.nextLong(MIN_TRUNK_CUT_MICROS, 3 * MIN_TRUNK_CUT_MICROS);
-        int directions = random.nextInt(4);
-        if (directions != 0) {
-            faults.addFault("cut from the trunk", blockLinks(trunk, otherIds), durationMicros);
-        }
-        if (directions != 1) {
-            faults.addFault("cut to the trunk", blockLinks(otherIds, trunk), durationMicros);
-        }
     }
 
     /** Cuts two random sets of machines apart. A machine in neither set reaches both. */

@@ -18,7 +18,6 @@ import io.callswitch.simulation.client.ApiClient;
 import io.callswitch.simulation.client.SimulatedPhones;
 import io.callswitch.simulation.cluster.SimulatedCluster;
 import io.callswitch.simulation.cluster.SimulationSettings;
-import io.callswitch.trunkclient.TrunkLeg;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -155,10 +154,9 @@ public final class RandomTraffic {
             client.submitSignal(signal.build(), call.getDirectiveVersionBase());
             return;
         }
-        TrunkLeg phone = phones.getTrunk().getLeg(legId);
         // A simulated phone finishes the playbacks that it has heard by itself.
-        if (phone != null && !phone.isReleased() && signal.getType() != Signal.Type.PLAYBACK_FINISHED) {
-            phones.sendSignal(phone, signal);
+        if (signal.getType() != Signal.Type.PLAYBACK_FINISHED) {
+            phones.sendSignal(legId, signal);
         }
     }
 

@@ -1,6 +1,7 @@
 package io.callswitch.shard.owner.budget;
 
 import io.callswitch.protocol.ErrorCode;
+import io.callswitch.protocol.InstanceKey;
 import io.callswitch.protocol.Problem;
 import io.callswitch.shard.ShardSettings;
 import io.callswitch.shard.owner.OwnerCounters;
@@ -72,9 +73,10 @@ public final class Quotas {
 
     private @Nullable Problem checkRequest(ShardRequest request, Level refusingLevel) {
         String trunk = request.getCommand().getTrunk();
-        if (!node.trunks().isAdmitted(trunk)) {
+        if (!node.trunks()
+                .isAdmitted(new InstanceKey(trunk, request.getCommand().getTrunkInstanceId()))) {
             return createRefusal("Trunk " + trunk + " is not connected, and node " + node.nodeId()
-                    + " already waits for " + TrunkEndpoint.MAX_UNKNOWN_TRUNK_COUNT + " other trunks.");
+                    + " already waits for " + TrunkEndpoint.MAX_UNKNOWN_TRUNK_COUNT + " other trunks or instances.");
         }
         return checkBudgets(request.getApplicationKey(), refusingLevel);
     }

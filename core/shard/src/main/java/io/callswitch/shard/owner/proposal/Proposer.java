@@ -7,6 +7,7 @@ import io.callswitch.calls.WireCall;
 import io.callswitch.calls.WireLeg;
 import io.callswitch.protocol.CallIds;
 import io.callswitch.protocol.ErrorCode;
+import io.callswitch.protocol.InstanceKey;
 import io.callswitch.protocol.Problem;
 import io.callswitch.protocol.Trunks;
 import io.callswitch.protocol.proto.Estimate;
@@ -106,7 +107,15 @@ public final class Proposer implements CallContext {
 
     @Override
     public boolean isReachable(WireLeg leg) {
-        return leg.hasTrunk(Trunks.MANUAL) || node.trunks().isReachable(leg.getTrunk());
+        return leg.hasTrunk(Trunks.MANUAL) || node.trunks().isReachable(leg.getInstance());
+    }
+
+    @Override
+    public long selectInstance(String trunk, long requestedId) {
+        if (!canWriteFormat4()) {
+            return InstanceKey.OLDEST;
+        }
+        return requestedId != 0 ? requestedId : node.trunks().selectInstance(trunk);
     }
 
     @Override

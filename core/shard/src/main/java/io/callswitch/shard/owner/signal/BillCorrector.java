@@ -2,6 +2,7 @@ package io.callswitch.shard.owner.signal;
 
 import io.callswitch.calls.Transition;
 import io.callswitch.calls.correction.BillCorrections;
+import io.callswitch.protocol.InstanceKey;
 import io.callswitch.protocol.proto.Estimate;
 import io.callswitch.protocol.proto.Leg;
 import io.callswitch.protocol.proto.LegRecord;
@@ -29,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  * It has the leg's billed signals whether or not they were confirmed, and says if it has dropped any.
  */
 public final class BillCorrector {
-    /** With five reports a second, a shard corrects up to 160 actions a second for each trunk. */
+    /** With five reports a second, a shard corrects up to 160 actions a second for each instance. */
     private static final int MAX_REQUESTS_PER_REPORT = 32;
 
     private static final long REQUEST_INTERVAL_MICROS = 1_000_000;
@@ -47,24 +48,31 @@ public final class BillCorrector {
         this.estimates = proposer.getAppliedState().getEstimates();
     }
 
-    /** Runs for each periodic report of {@code trunk}. */
-    public void requestRecords(String trunk) {
+    /** Runs for each periodic report of {@code sender}. */
+    public void requestRecords(InstanceKey sender) {
         inquiriesByKey.keySet().removeIf(key -> !estimates.containsKey(key));
+        requestRecords(sender, sender);
+        if (node.trunks().resolveInstance(sender.withId(InstanceKey.OLDEST)).equals(sender)) {
+            requestRecords(sender, sender.withId(InstanceKey.OLDEST));
+        }
+    }
+
+    private void requestRecords(InstanceKey sender, InstanceKey holder) {
         long nowMicros = node.getMonotonicMicros();
         int requestCount = 0;
-        for (String key : estimates.getKeys(trunk)) {
+        for (String key : estimates.getKeys(holder)) {
             Inquiry inquiry = inquiriesByKey.computeIfAbsent(key, _ -> new Inquiry());
-            if (inquiry.finished || nowMicros < inquiry.nextRequestMicrosByTrunk.getOrDefault(trunk, Long.MIN_VALUE)) {
+            if (inquiry.finished || nowMicros < inquiry.nextRequestMicros.getOrDefault(sender, Long.MIN_VALUE)) {
                 continue;
             }
-            inquiry.nextRequestMicrosByTrunk.put(trunk, nowMicros + REQUEST_INTERVAL_MICROS);
+            inquiry.nextRequestMicros.put(sender, nowMicros + REQUEST_INTERVAL_MICROS);
             var request = ProgressRequest.newBuilder()
                     .setRecordsRequested(true)
                     .setShard(proposer.getAppliedState().getShard())
                     .setCallId(key);
-            listLegs(Objects.requireNonNull(estimates.findEstimate(key)), trunk)
+            listLegs(Objects.requireNonNull(estimates.findEstimate(key)), sender)
                     .forEach(leg -> request.addLegIds(leg.getLegId()));
-            node.trunks().requestProgress(trunk, request);
+            node.trunks().requestProgress(sender, request);
             if (++requestCount == MAX_REQUESTS_PER_REPORT) {
                 return;
             }
@@ -72,14 +80,14 @@ public final class BillCorrector {
     }
 
     /** Handles the reply to a request of {@link #requestRecords}. If nothing can be proposed, the next request repeats it. */
-    public void handleRecords(String trunk, ProgressReport report) {
+    public void handleRecords(InstanceKey sender, ProgressReport report) {
         String key = report.getRequest().getCallId();
         Inquiry inquiry = inquiriesByKey.get(key);
         Estimate estimate = estimates.findEstimate(key);
         if (inquiry == null || inquiry.finished || estimate == null || !tasks.prepareProposal()) {
             return;
         }
-        for (Leg leg : listLegs(estimate, trunk)) {
+        for (Leg leg : listLegs(estimate, sender)) {
             LegRecord legRecord = findRecord(leg, report);
             if (legRecord == null) {
                 finishInquiry(key, inquiry);
@@ -106,7 +114,9 @@ public final class BillCorrector {
             return legRecord.getOmittedSignalSequence() <= leg.getLastSignalSequence() ? legRecord : null;
         }
         boolean neverHadPhone = leg.getLastSignalSequence() == 0
-                && proposer.getNowMicros() - report.getUptimeMicros() < leg.getCreatedAtMicros();
+                && !leg.hasAdoption()
+                && (leg.getInstanceId() == report.getInstanceId()
+                        || proposer.getNowMicros() - report.getUptimeMicros() < leg.getCreatedAtMicros());
         return neverHadPhone ? LegRecord.getDefaultInstance() : null;
     }
 
@@ -116,15 +126,17 @@ public final class BillCorrector {
         proposer.getCleanup().addFinishedEstimateKeys(key);
     }
 
-    private static List<Leg> listLegs(Estimate estimate, String trunk) {
+    private List<Leg> listLegs(Estimate estimate, InstanceKey sender) {
         return BillCorrections.listUnconfirmedLegs(estimate).stream()
-                .filter(leg -> leg.getTrunk().equals(trunk))
+                .filter(leg -> node.trunks()
+                        .resolveInstance(EstimateTable.getRecordHolder(leg))
+                        .equals(sender))
                 .toList();
     }
 
     /** What this owner has asked and received for one estimate. */
     private static final class Inquiry {
-        final Map<String, Long> nextRequestMicrosByTrunk = new HashMap<>();
+        final Map<InstanceKey, Long> nextRequestMicros = new HashMap<>();
         final Map<String, LegRecord> recordsByLegId = new HashMap<>();
         boolean finished;
     }

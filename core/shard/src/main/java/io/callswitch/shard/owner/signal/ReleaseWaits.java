@@ -6,6 +6,7 @@ import io.callswitch.calls.WireLeg;
 import io.callswitch.calls.command.Digits;
 import io.callswitch.calls.hangup.EndTime;
 import io.callswitch.protocol.ErrorCode;
+import io.callswitch.protocol.InstanceKey;
 import io.callswitch.protocol.Problem;
 import io.callswitch.protocol.Trunks;
 import io.callswitch.protocol.proto.Command;
@@ -124,7 +125,7 @@ public final class ReleaseWaits {
         // A returning trunk's signal can arrive through another node before this node has a message from that trunk.
         if (unconfirmedLegs.isEmpty()
                 || unconfirmedLegs.stream()
-                        .noneMatch(leg -> proposer.isReachable(leg) || leg.hasTrunk(request.getTrunk()))) {
+                        .noneMatch(leg -> proposer.isReachable(leg) || isFromInstanceOf(leg, request))) {
             return false;
         }
         Wait wait = waitsByCallId.computeIfAbsent(call.getCallId(), _ -> new Wait());
@@ -142,6 +143,12 @@ public final class ReleaseWaits {
         }
         queueTask(wait, task);
         return true;
+    }
+
+    private static boolean isFromInstanceOf(WireLeg leg, ShardRequest request) {
+        return leg.hasTrunk(request.getTrunk())
+                && (leg.getInstance().isPlaceholder()
+                        || leg.getInstanceId() == request.getSignal().getInstanceId());
     }
 
     /** Returns whether a hangup waits for the signals of {@code call}, or did within {@link #IDLE_TIMEOUT_MICROS}. */
@@ -176,18 +183,18 @@ public final class ReleaseWaits {
      * progress back.
      */
     public void requestReports(WireCall call, List<WireLeg> furtherLegs) {
-        Map<String, String> trunksByLegId = new LinkedHashMap<>();
+        Map<String, InstanceKey> instancesByLegId = new LinkedHashMap<>();
         Stream.concat(call.getLegs().stream(), furtherLegs.stream())
-                .forEach(leg -> trunksByLegId.put(leg.getLegId(), leg.getTrunk()));
-        Map<String, ProgressRequest.Builder> requestsByTrunk = new LinkedHashMap<>();
-        trunksByLegId.forEach((legId, trunk) -> requestsByTrunk
-                .computeIfAbsent(trunk, _ -> ProgressRequest.newBuilder())
+                .filter(leg -> !leg.hasTrunk(Trunks.MANUAL))
+                .forEach(leg -> instancesByLegId.put(leg.getLegId(), leg.getInstance()));
+        Map<InstanceKey, ProgressRequest.Builder> requestsByInstance = new LinkedHashMap<>();
+        instancesByLegId.forEach((legId, instance) -> requestsByInstance
+                .computeIfAbsent(instance, _ -> ProgressRequest.newBuilder())
                 .addLegIds(legId));
-        requestsByTrunk.remove(Trunks.MANUAL);
         String callId = call.getCallId();
         int shard = proposer.getAppliedState().getShard();
-        requestsByTrunk.forEach((trunk, request) ->
-                node.trunks().requestProgress(trunk, request.setShard(shard).setCallId(callId)));
+        requestsByInstance.forEach((instance, request) ->
+                node.trunks().requestProgress(instance, request.setShard(shard).setCallId(callId)));
     }
 
     /** {@code listener} receives the call id of each report that {@link #requestReports} caused. */

@@ -10,6 +10,7 @@ import io.callswitch.protocol.CallIds;
 import io.callswitch.protocol.ErrorCode;
 import io.callswitch.protocol.Problem;
 import io.callswitch.protocol.proto.Signal;
+import io.callswitch.protocol.proto.SignalAck;
 import io.callswitch.shard.owner.OwnerCounters.Name;
 import io.callswitch.shard.owner.SwitchContext;
 import io.callswitch.shard.owner.budget.Quotas;
@@ -165,6 +166,10 @@ public final class SignalHandler {
                 }
             }
             case SignalResult.Skipped(Transition transition) -> proposeSignal(task, call, transition);
+            case SignalResult.Adopted adopted -> proposeAdoption(task, adopted);
+            // A deposed owner may not know that the sender has been assigned the leg.
+            case SignalResult.Fenced(long epoch) ->
+                proposer.sendLinearizableReply(task, /* retainedBytes= */ 0, () -> new Reply.Fenced(epoch));
             case SignalResult.Duplicate() -> {
                 node.incrementCounter(Name.REPEATED_SIGNALS);
                 confirmSignal(task);
@@ -185,6 +190,23 @@ public final class SignalHandler {
             }
         }
         return null;
+    }
+
+    private void proposeAdoption(RequestTask task, SignalResult.Adopted adopted) {
+        Signal signal = task.getRequest().getSignal();
+        proposer.proposeTransition(adopted.transition());
+        confirmSignal(task);
+        SignalAck fence = SignalAck.newBuilder()
+                .setLegId(signal.getLegId())
+                .setEpoch(adopted.previousEpoch())
+                .setFencedByEpoch(signal.getEpoch())
+                .build();
+        proposer.runAfterProposals(applied -> {
+            if (applied) {
+                node.trunks().getStatistics().recordAdoption(adopted.previous().trunk());
+                node.trunks().sendFence(adopted.previous(), fence);
+            }
+        });
     }
 
     /** A posted signal that races with the release succeeds like any other that does not apply to its leg's state. */

@@ -6,6 +6,8 @@ import io.callswitch.calls.LegDirective;
 import io.callswitch.calls.Transition;
 import io.callswitch.calls.WireCall;
 import io.callswitch.calls.WireLeg;
+import io.callswitch.calls.signal.Adoptions;
+import io.callswitch.protocol.InstanceKey;
 import io.callswitch.protocol.proto.DirectiveAck;
 import io.callswitch.shard.owner.OwnerCounters.Name;
 import io.callswitch.shard.owner.SwitchContext;
@@ -24,7 +26,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedSet;
-import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -44,14 +45,17 @@ public final class TrunkLegs implements DirectiveBatches.Sender {
     /** The newest directive of each leg that waits for an acknowledgment of its own, least recently sent first. */
     private final LinkedHashMap<String, SentDirective> directivesByLeg = new LinkedHashMap<>();
 
-    /** The keys of {@link #directivesByLeg} whose directives are due, but wait for their trunk's capacity. */
-    private final Map<String, SequencedSet<String>> queuedLegIdsByTrunk = new LinkedHashMap<>();
+    /** The keys of {@link #directivesByLeg} whose directives are due, but wait for their instance's capacity. */
+    private final Map<InstanceKey, SequencedSet<String>> queuedLegIdsByInstance = new LinkedHashMap<>();
 
     /** The calls whose older directives this owner has not repeated yet. */
     private final LongArrayList inheritedCallNumbers = new LongArrayList();
 
     /** The acknowledgments of this tick that report a leg as unknown. A call's lost legs end together, so none counts as a peer. */
     private final Map<Long, Map<String, DirectiveAck>> unknownLegsByCall = new LinkedHashMap<>();
+
+    /** The legs that have no instance, or whose instance stopped before it got them. */
+    private final Map<String, Long> unassignedCallsByLegId = new LinkedHashMap<>();
 
     private int inheritedCallsPerTick;
     private boolean joinsLost;
@@ -65,10 +69,10 @@ public final class TrunkLegs implements DirectiveBatches.Sender {
         this.watermarks = proposer.getWatermarks();
     }
 
-    /** Sends the directive of every live leg, and every unacknowledged release, to the trunks that match. */
-    public void reconcileLegs(Predicate<String> trunkFilter) {
-        state.getCalls().getActiveCalls().forEach(call -> sendAllDirectives(call.wrapState(), trunkFilter));
-        sendReleases(trunkFilter);
+    /** Sends the directive of every live leg, and every unacknowledged release, to the instances that match. */
+    public void reconcileLegs(Predicate<InstanceKey> filter) {
+        state.getCalls().getActiveCalls().forEach(call -> sendAllDirectives(call.wrapState(), filter));
+        sendReleases(filter);
     }
 
     /**
@@ -88,20 +92,18 @@ public final class TrunkLegs implements DirectiveBatches.Sender {
         sendReleases(_ -> true);
     }
 
-    public void handleAck(String trunk, DirectiveAck ack) {
+    public void handleAck(InstanceKey sender, DirectiveAck ack) {
         SentDirective sent = directivesByLeg.get(ack.getLegId());
         if (sent == null
-                || !sent.directive().trunk().equals(trunk)
+                || !node.trunks().resolveInstance(sent.directive().instance()).equals(sender)
+                || ack.getEpoch() != sent.directive().epoch()
                 || ack.getVersion() < sent.directive().version()) {
             return;
         }
         if (sent.directive().release()) {
             onReleaseAcknowledged(sent.directive());
         } else if (isTrunkAhead(sent.directive(), ack)) {
-            proposeEnd(
-                    sent.directive().callNumber(),
-                    call -> CallEngine.endAfterDataLoss(call, watermarks::getWatermarkBeforeRecoveryMicros, proposer),
-                    Name.CALLS_LOST);
+            endAfterDataLoss(sent.directive().callNumber());
             return;
         } else if (ack.getLegUnknown()) {
             // The directive stays unacknowledged, so its resend repeats this if the leg cannot be ended at the next
@@ -115,12 +117,12 @@ public final class TrunkLegs implements DirectiveBatches.Sender {
     }
 
     /**
-     * Proposes the end of each leg of {@code trunk}, and returns whether the applied state has none left to end.
+     * Proposes the end of each leg of {@code instance}, and returns whether the applied state has none left to end.
      *
-     * @param includesRinging whether to end the calls in which a phone of that trunk may have been answered unnoticed
+     * @param includesRinging whether to end the calls in which a phone of that instance may have been answered unnoticed
      */
-    public boolean endLegsOfTrunk(String trunk, boolean includesRinging) {
-        Predicate<WireLeg> isLost = leg -> leg.getTrunk().equals(trunk);
+    public boolean endLegsOfInstance(InstanceKey instance, boolean includesRinging) {
+        Predicate<WireLeg> isLost = leg -> leg.hasInstance(instance);
         Predicate<WireLeg> isRinging = isLost.and(leg -> !leg.isAnswered() && watermarks.mayHavePhone(leg));
         boolean complete = true;
         for (CallRecord call : state.getCalls().getActiveCalls()) {
@@ -128,10 +130,7 @@ public final class TrunkLegs implements DirectiveBatches.Sender {
             if (legs.stream().anyMatch(isLost)
                     && (includesRinging || legs.stream().noneMatch(isRinging))) {
                 complete = false;
-                proposeEnd(
-                        call.getNumber(),
-                        current -> CallEngine.endLostLegs(current, isLost, watermarks::getWatermarkMicros, proposer),
-                        Name.LOST_LEG_ENTRIES);
+                endLostLegs(call.getNumber(), isLost, watermarks::getWatermarkMicros, /* correctable= */ true);
             }
         }
         return complete;
@@ -183,16 +182,18 @@ public final class TrunkLegs implements DirectiveBatches.Sender {
         return joinsLost || state.getGenerations().wasRecovered();
     }
 
-    private void sendReleases(Predicate<String> trunkFilter) {
+    private void sendReleases(Predicate<InstanceKey> filter) {
         state.getReleases()
                 .streamDirectives()
-                .filter(release -> trunkFilter.test(release.trunk()))
+                .filter(release -> filter.test(release.instance()))
                 .forEach(this::sendDirective);
     }
 
-    private void sendQueuedDirectives(String trunk, SequencedSet<String> legIds) {
+    private void sendQueuedDirectives(InstanceKey instance, SequencedSet<String> legIds) {
         while (!legIds.isEmpty()
-                && (node.trunks().canSendDirective(trunk) || !node.trunks().isReachable(trunk))) {
+                && (node.trunks().canSendDirective(instance)
+                        || !node.trunks().isReachable(instance)
+                        || node.trunks().needsAssignment(instance))) {
             SentDirective queued = directivesByLeg.get(legIds.removeFirst());
             if (queued != null && isNeeded(queued.directive())) {
                 sendDirective(queued.directive());
@@ -204,8 +205,9 @@ public final class TrunkLegs implements DirectiveBatches.Sender {
     public void resendDirectives(long nowMicros) {
         unknownLegsByCall.forEach(this::endUnknownLegs);
         unknownLegsByCall.clear();
-        queuedLegIdsByTrunk.forEach(this::sendQueuedDirectives);
-        queuedLegIdsByTrunk.values().removeIf(SequencedSet::isEmpty);
+        unassignedCallsByLegId.entrySet().removeIf(entry -> tryAssignLeg(entry.getValue(), entry.getKey()));
+        queuedLegIdsByInstance.forEach(this::sendQueuedDirectives);
+        queuedLegIdsByInstance.values().removeIf(SequencedSet::isEmpty);
         for (int count = 0; count < inheritedCallsPerTick && !inheritedCallNumbers.isEmpty(); count++) {
             long number = inheritedCallNumbers.popLong();
             if (state.getCalls().isActive(number)) {
@@ -232,9 +234,9 @@ public final class TrunkLegs implements DirectiveBatches.Sender {
                         || ack.getConfirmedSignalSequence() > leg.getLastSignalSequence());
     }
 
-    private void sendAllDirectives(WireCall call, Predicate<String> trunkFilter) {
+    private void sendAllDirectives(WireCall call, Predicate<InstanceKey> filter) {
         for (LegDirective directive : Directives.listUnencoded(call)) {
-            if (trunkFilter.test(directive.trunk())) {
+            if (filter.test(directive.instance())) {
                 sendDirective(directive);
             }
         }
@@ -244,22 +246,48 @@ public final class TrunkLegs implements DirectiveBatches.Sender {
         if (proposer.isRecovering()) {
             return;
         }
-        String trunk = directive.trunk();
+        InstanceKey instance = directive.instance();
         directivesByLeg.remove(directive.legId());
-        if (!node.trunks().isReachable(trunk)) {
-            node.trunks().requestReconciliation(trunk);
-        } else if (!node.trunks().canSendDirective(trunk)) {
-            queuedLegIdsByTrunk
-                    .computeIfAbsent(trunk, _ -> new LinkedHashSet<>())
+        if (node.trunks().needsAssignment(instance)) {
+            if (directive.release()) {
+                onReleaseAcknowledged(directive);
+            } else {
+                unassignedCallsByLegId.put(directive.legId(), directive.callNumber());
+            }
+        } else if (!node.trunks().isReachable(instance)) {
+            node.trunks().requestReconciliation(instance);
+        } else if (!node.trunks().canSendDirective(instance)) {
+            queuedLegIdsByInstance
+                    .computeIfAbsent(instance, _ -> new LinkedHashSet<>())
                     .add(directive.legId());
             scheduleResend(directive);
         } else if (!isExpiredDial(directive)) {
             LegDirective complete = directive.encoded().isEmpty() ? encodeCurrentDirective(directive) : directive;
-            if (complete != null) {
-                node.trunks().sendDirective(trunk, complete.encoded());
+            // If the leg has changed its instance, that change has sent a directive.
+            if (complete != null && complete.instance().equals(instance)) {
+                node.trunks().sendDirective(instance, complete.encoded());
                 scheduleResend(complete);
             }
         }
+    }
+
+    /** Returns false if this must be repeated. Once an instance takes new legs, the legs that still have none are reconciled. */
+    private boolean tryAssignLeg(long callNumber, String legId) {
+        WireCall call = proposer.findCall(callNumber);
+        WireLeg leg = call == null ? null : call.findLeg(legId);
+        if (call == null || leg == null || !node.trunks().needsAssignment(leg.getInstance())) {
+            return true;
+        }
+        long instanceId = node.trunks().selectInstance(leg.getTrunk());
+        if (instanceId == leg.getInstanceId()) {
+            node.trunks().requestReconciliation(leg.getInstance());
+            return true;
+        }
+        if (!canChangeCall(call)) {
+            return false;
+        }
+        proposer.proposeTransition(Adoptions.assignLeg(call, leg, instanceId, proposer));
+        return true;
     }
 
     private void scheduleResend(LegDirective directive) {
@@ -289,12 +317,11 @@ public final class TrunkLegs implements DirectiveBatches.Sender {
                 leg -> Objects.requireNonNull(acksByLegId.get(leg.getLegId())).getLegFinished()
                         ? watermarks.getWatermarkBeforeRecoveryMicros(leg)
                         : watermarks.getWatermarkMicros(leg);
-        proposeEnd(
-                callNumber,
-                call -> CallEngine.endLostLegs(
-                                call, leg -> acksByLegId.containsKey(leg.getLegId()), getWatermarkMicros, proposer)
-                        .withoutEstimate(),
-                Name.LOST_LEG_ENTRIES);
+        Predicate<WireLeg> isLost = leg -> {
+            DirectiveAck ack = acksByLegId.get(leg.getLegId());
+            return ack != null && ack.getEpoch() == leg.getEpoch();
+        };
+        endLostLegs(callNumber, isLost, getWatermarkMicros, /* correctable= */ false);
     }
 
     private boolean isExpiredDial(LegDirective directive) {
@@ -302,14 +329,35 @@ public final class TrunkLegs implements DirectiveBatches.Sender {
         return call != null && Directives.isExpiredDial(call, directive.legId(), node.getWallMicros());
     }
 
-    private void proposeEnd(long callNumber, Function<WireCall, Transition> createTransition, Name counter) {
+    private void endLostLegs(
+            long callNumber,
+            Predicate<WireLeg> isLost,
+            ToLongFunction<WireLeg> getWatermarkMicros,
+            boolean correctable) {
+        WireCall call = proposer.findCall(callNumber);
+        if (call != null && canChangeCall(call)) {
+            Transition transition = CallEngine.endLostLegs(call, isLost, getWatermarkMicros, proposer);
+            if (proposer.proposeEvents(correctable ? transition : transition.withoutEstimate())) {
+                node.incrementCounter(Name.LOST_LEG_ENTRIES);
+                call.getLegs().stream()
+                        .filter(isLost)
+                        .forEach(leg -> node.trunks().getStatistics().recordLostLeg(leg.getTrunk()));
+            }
+        }
+    }
+
+    private void endAfterDataLoss(long callNumber) {
         WireCall call = proposer.findCall(callNumber);
         if (call != null
-                && locks.findLock(call) == null
-                && tasks.prepareProposal()
-                && proposer.proposeEvents(createTransition.apply(call))) {
-            node.incrementCounter(counter);
+                && canChangeCall(call)
+                && proposer.proposeEvents(
+                        CallEngine.endAfterDataLoss(call, watermarks::getWatermarkBeforeRecoveryMicros, proposer))) {
+            node.incrementCounter(Name.CALLS_LOST);
         }
+    }
+
+    private boolean canChangeCall(WireCall call) {
+        return locks.findLock(call) == null && tasks.prepareProposal();
     }
 
     private record SentDirective(LegDirective directive, long resendAtMicros) {}

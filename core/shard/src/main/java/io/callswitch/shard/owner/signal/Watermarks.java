@@ -2,7 +2,9 @@ package io.callswitch.shard.owner.signal;
 
 import io.callswitch.calls.WireLeg;
 import io.callswitch.calls.hangup.EndTime;
+import io.callswitch.protocol.InstanceKey;
 import io.callswitch.protocol.Trunks;
+import io.callswitch.protocol.proto.Adoption;
 import io.callswitch.protocol.proto.ProgressReport;
 import io.callswitch.shard.owner.SwitchContext;
 import io.callswitch.shard.proto.TrunkProgress;
@@ -19,7 +21,10 @@ import org.jspecify.annotations.Nullable;
  * The watermark of each leg of a shard: the time before which the owner has applied all of its signals.
  *
  * <p>A trunk keeps each signal until it is saved, and reports the age of its oldest one. The report is created after its request, so
- * no delay can make {@code request.time_micros - age} too late. It covers a leg only if it is from a process that has had the phone.
+ * no delay can make {@code request.time_micros - age} too late. It covers a leg only if it is from the leg's instance.
+ *
+ * <p>An adopter counts its request as an unconfirmed signal, until the signals that waited for the reply are saved. So its report
+ * covers the leg if it passes the time of the adoption, and until then the leg keeps the watermark that it had.
  */
 public final class Watermarks {
     private static final long SAVE_INTERVAL_MICROS = 1_000_000;
@@ -29,7 +34,7 @@ public final class Watermarks {
     private final long generation;
     private final ManualRetries manualRetries;
     private final TrunkProgressTable table = new TrunkProgressTable();
-    private final Map<String, TrunkProgress> unsavedByTrunk = new LinkedHashMap<>();
+    private final Map<InstanceKey, TrunkProgress> unsavedByInstance = new LinkedHashMap<>();
 
     /** Both are in the order of their expiry. */
     private final SequencedMap<LegKey, LegReport> legReports = new LinkedHashMap<>();
@@ -67,13 +72,13 @@ public final class Watermarks {
                     .build();
         }
         table.putRecord(progress);
-        unsavedByTrunk.put(progress.getTrunk(), progress);
+        unsavedByInstance.put(new InstanceKey(progress.getTrunk(), progress.getInstanceId()), progress);
     }
 
-    public void recordLegReports(String trunk, ProgressReport report) {
+    public void recordLegReports(InstanceKey sender, ProgressReport report) {
         for (String legId : report.getRequest().getLegIdsList()) {
             legReports.putLast(
-                    new LegKey(trunk, legId),
+                    new LegKey(sender, legId),
                     new LegReport(
                             report.containsSignalAgeMicrosByLeg(legId),
                             report.getSentDigitCountByLegOrDefault(legId, 0),
@@ -86,7 +91,8 @@ public final class Watermarks {
     void recordNextSignal(WireLeg leg, long timeMicros, boolean hangup) {
         long expiresAtMicros = node.actionClock().getMonotonicMicros() + RECORD_LIFETIME_MICROS;
         nextSignalsByLegId.putLast(
-                leg.getLegId(), new NextSignal(leg.getLastSignalSequence() + 1, timeMicros, hangup, expiresAtMicros));
+                leg.getLegId(),
+                new NextSignal(leg.getEpoch(), leg.getLastSignalSequence() + 1, timeMicros, hangup, expiresAtMicros));
     }
 
     /** Runs once a tick. */
@@ -102,17 +108,23 @@ public final class Watermarks {
 
     /** The manual trunk has no phone that could hold a signal back. */
     public long getWatermarkMicros(WireLeg leg) {
-        String trunk = leg.getTrunk();
-        if (trunk.equals(Trunks.MANUAL)) {
+        InstanceKey instance = leg.getInstance();
+        if (instance.trunk().equals(Trunks.MANUAL)) {
             return Long.MAX_VALUE;
         }
         LegReport report = findReport(leg);
-        NextSignal next = findNextSignal(leg);
-        return Math.max(
+        long reportedMicros = Math.max(
                 Math.max(
-                        table.getConfirmedThroughMicros(trunk, leg.getLastActivityMicros(), generation),
-                        node.trunks().getPartialProgressMicros(leg)),
-                Math.max(next == null ? 0 : next.timeMicros(), report == null ? 0 : report.watermarkMicros()));
+                        table.getConfirmedThroughMicros(instance, leg.getLastActivityMicros(), generation),
+                        node.trunks().getPartialProgressMicros(instance, leg)),
+                report == null ? 0 : report.watermarkMicros());
+        NextSignal next = findNextSignal(leg);
+        return Math.max(applyAdoption(leg, reportedMicros), next == null ? 0 : next.timeMicros());
+    }
+
+    private static long applyAdoption(WireLeg leg, long reportedMicros) {
+        Adoption adoption = leg.getAdoption();
+        return reportedMicros >= adoption.getTimeMicros() ? reportedMicros : adoption.getWatermarkMicros();
     }
 
     /**
@@ -142,12 +154,18 @@ public final class Watermarks {
 
     private @Nullable NextSignal findNextSignal(WireLeg leg) {
         NextSignal next = nextSignalsByLegId.isEmpty() ? null : nextSignalsByLegId.get(leg.getLegId());
-        return next != null && next.signalSequence() == leg.getLastSignalSequence() + 1 ? next : null;
+        return next != null
+                        && next.epoch() == leg.getEpoch()
+                        && next.signalSequence() == leg.getLastSignalSequence() + 1
+                ? next
+                : null;
     }
 
     /** A trunk that has no phone for {@code leg} has lost it, unless the leg was never dialed. */
     private @Nullable LegReport findReport(WireLeg leg) {
-        LegReport report = legReports.isEmpty() ? null : legReports.get(new LegKey(leg.getTrunk(), leg.getLegId()));
+        LegReport report = legReports.isEmpty()
+                ? null
+                : legReports.get(new LegKey(node.trunks().resolveInstance(leg.getInstance()), leg.getLegId()));
         return report != null && (report.hasPhone() || (leg.isUnansweredTarget() && leg.getLastSignalSequence() == 0))
                 ? report
                 : null;
@@ -166,34 +184,34 @@ public final class Watermarks {
 
     /** Ignores the reports since the last recovery, which may have lost a hangup that the trunk counts as confirmed. */
     public long getWatermarkBeforeRecoveryMicros(WireLeg leg) {
-        return table.getConfirmedThroughMicros(leg.getTrunk(), leg.getLastActivityMicros(), generation - 1);
+        return table.getConfirmedThroughMicros(leg.getInstance(), leg.getLastActivityMicros(), generation - 1);
     }
 
     /** Returns whether a directive of {@code leg} may have reached its trunk, or the leg needs none. */
     public boolean mayHavePhone(WireLeg leg) {
         return leg.getLastSignalSequence() > 0
                 || leg.hasTrunk(Trunks.MANUAL)
-                || leg.getLastActivityMicros() <= node.trunks().getContactEndMicros(leg.getTrunk());
+                || leg.getLastActivityMicros() <= node.trunks().getContactEndMicros(leg.getInstance());
     }
 
     public boolean needsSave() {
         return !unsavedLegacyRecords.isEmpty()
-                || (node.actionClock().getMonotonicMicros() >= saveAtMicros && !unsavedByTrunk.isEmpty());
+                || (node.actionClock().getMonotonicMicros() >= saveAtMicros && !unsavedByInstance.isEmpty());
     }
 
     /** Returns the records for the next entry, with which an estimate survives a restart of every node. */
     public List<TrunkProgress> takeUnsavedRecords() {
-        List<TrunkProgress> records = Stream.concat(unsavedLegacyRecords.stream(), unsavedByTrunk.values().stream())
+        List<TrunkProgress> records = Stream.concat(unsavedLegacyRecords.stream(), unsavedByInstance.values().stream())
                 .toList();
         unsavedLegacyRecords = List.of();
-        unsavedByTrunk.clear();
+        unsavedByInstance.clear();
         saveAtMicros = node.getMonotonicMicros() + SAVE_INTERVAL_MICROS;
         return records;
     }
 
-    private record LegKey(String trunk, String legId) {}
+    private record LegKey(InstanceKey instance, String legId) {}
 
     private record LegReport(boolean hasPhone, long deliveredDigitCount, long watermarkMicros, long expiresAtMicros) {}
 
-    private record NextSignal(long signalSequence, long timeMicros, boolean hangup, long expiresAtMicros) {}
+    private record NextSignal(long epoch, long signalSequence, long timeMicros, boolean hangup, long expiresAtMicros) {}
 }
