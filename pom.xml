@@ -37,7 +37,9 @@
     <module>tools/simulation</module>
     <module>tools/launcher</module>
     <module>tools/bench</module>
+    <module>tools/consumers</module>
     <module>tools/webhooks</module>
+    <module>tools/archive</module>
     <module>tools/cli</module>
     <module>tools/comparison</module>
     <module>examples/kafka-bridge</module>

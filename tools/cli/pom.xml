@@ -22,6 +22,11 @@
     </dependency>
     <dependency>
       <groupId>io.callswitch</groupId>
+      <artifactId>callswitch-archive</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.callswitch</groupId>
       <artifactId>callswitch-simulation</artifactId>
       <version>${project.version}</version>
     </dependency>

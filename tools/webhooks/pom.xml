@@ -12,12 +12,7 @@
   <dependencies>
     <dependency>
       <groupId>io.callswitch</groupId>
-      <artifactId>callswitch-client</artifactId>
-      <version>${project.version}</version>
-    </dependency>
-    <dependency>
-      <groupId>io.callswitch</groupId>
-      <artifactId>callswitch-server</artifactId>
+      <artifactId>callswitch-consumers</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

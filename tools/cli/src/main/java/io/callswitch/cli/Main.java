@@ -1,5 +1,6 @@
 package io.callswitch.cli;
 
+import io.callswitch.cli.application.ArchiveCommand;
 import io.callswitch.cli.application.CallCommand;
 import io.callswitch.cli.application.CallsCommand;
 import io.callswitch.cli.application.JournalCommand;
@@ -39,6 +40,7 @@ import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.time.format.DateTimeParseException;
+import java.util.List;
 import picocli.AutoComplete;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -51,8 +53,9 @@ import picocli.CommandLine.Command;
         mixinStandardHelpOptions = true,
         showDefaultValues = true,
         usageHelpAutoWidth = true,
-        scope = CommandLine.ScopeType.INHERIT,
-        subcommands = {
+        scope = CommandLine.ScopeType.INHERIT)
+public final class Main {
+    private static final List<Class<?>> SUBCOMMANDS = List.of(
             DemoCommand.class,
             UpCommand.class,
             InitCommand.class,
@@ -79,23 +82,39 @@ import picocli.CommandLine.Command;
             TailCommand.class,
             JournalCommand.class,
             WebhooksCommand.class,
+            ArchiveCommand.class,
             BenchCommand.class,
             MergeResultsCommand.class,
             CheckCommand.class,
             SimulateCommand.class,
             AutoComplete.GenerateCompletion.class,
-            CommandLine.HelpCommand.class,
-        })
-public final class Main {
+            CommandLine.HelpCommand.class);
+
     private Main() {}
 
     public static void main(String[] arguments) {
         HostPort.shortenLookupCache();
-        System.exit(createCommandLine().execute(arguments));
+        System.exit(createCommandLine(selectSubcommands(arguments)).execute(arguments));
     }
 
     public static CommandLine createCommandLine() {
-        return new CommandLine(new Main())
+        return createCommandLine(SUBCOMMANDS);
+    }
+
+    /** Building every subcommand's model takes longer than most commands run. Those of picocli itself describe the others, and need them all. */
+    private static List<Class<?>> selectSubcommands(String[] arguments) {
+        List<Class<?>> named = SUBCOMMANDS.stream()
+                .filter(type -> arguments.length > 0
+                        && type.getName().startsWith(Main.class.getPackageName())
+                        && type.getAnnotation(Command.class).name().equals(arguments[0]))
+                .toList();
+        return named.isEmpty() ? SUBCOMMANDS : named;
+    }
+
+    private static CommandLine createCommandLine(List<Class<?>> subcommands) {
+        var commandLine = new CommandLine(new Main());
+        subcommands.forEach(commandLine::addSubcommand);
+        return commandLine
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .setExpandAtFiles(false)
                 .registerConverter(Instant.class, Main::parseTime)

@@ -1,12 +1,11 @@
 package io.callswitch.webhooks;
 
 import io.callswitch.client.CallswitchClient;
-import io.callswitch.client.Subscriptions;
 import io.callswitch.client.consumer.EventConsumer;
 import io.callswitch.client.model.Event;
 import io.callswitch.client.model.Filter;
 import io.callswitch.client.model.Subscription;
-import io.callswitch.config.ConfigException;
+import io.callswitch.consumers.BoundSubscription;
 import io.callswitch.webhooks.SetAsideEvents.Entry;
 import java.sql.SQLException;
 import java.util.List;
@@ -68,8 +67,10 @@ public final class DestinationSender {
         database = new Database(config.database(), name);
         handledOffsets = new HandledOffsets(database);
         setAsideEvents = new SetAsideEvents(database);
-        subscriptionName = name + "." + database.getDatabaseId();
-        defineSubscription();
+        // An instance with another database would overtake the events that are set aside.
+        var subscription = new BoundSubscription(name, database.getDatabaseId(), "database");
+        subscriptionName = subscription.getName();
+        defineSubscription(subscription);
         synchronized (this) {
             consumer = client.consumeSubscription(subscriptionName)
                     .standby()
@@ -100,9 +101,7 @@ public final class DestinationSender {
         database.close();
     }
 
-    /** The subscription's name has the database's id, because an instance with another database would overtake the events that are set aside. */
-    private void defineSubscription() {
-        requireNoOtherSubscription();
+    private void defineSubscription(BoundSubscription subscription) {
         WebhooksConfig.EventFilter selection = destination.filter();
         List<String> types = selection.types().isEmpty()
                 ? List.of()
@@ -110,39 +109,12 @@ public final class DestinationSender {
                         .distinct()
                         .toList();
         var filter = new Filter(types, selection.agentIds(), selection.queues(), List.of(), List.of());
-        Subscriptions subscriptions = client.getSubscriptions();
-        if (listSubscriptionNames().contains(subscriptionName)) {
-            subscriptions.changeFilter(subscriptionName, filter).join();
-            subscriptions
-                    .changePartitions(subscriptionName, destination.partitions(), Subscription.Order.CAUSAL)
-                    .join();
-        } else {
-            subscriptions
-                    .createSubscription(
-                            subscriptionName,
-                            filter,
-                            destination.start(),
-                            destination.partitions(),
-                            Subscription.Order.CAUSAL)
-                    .join();
-        }
-        requireNoOtherSubscription();
-    }
-
-    private void requireNoOtherSubscription() {
-        for (String otherName : listSubscriptionNames()) {
-            if (otherName.matches(name + "\\.[0-9a-f]{8}") && !otherName.equals(subscriptionName)) {
-                throw new ConfigException(
-                        "The destination %s has the subscription %s, which belongs to another database. All instances must share one. If that database is lost, delete the subscription."
-                                .formatted(name, otherName));
-            }
-        }
-    }
-
-    private List<String> listSubscriptionNames() {
-        return client.getSubscriptions().listSubscriptions().join().stream()
-                .map(Subscription::getName)
-                .toList();
+        subscription.defineSubscription(
+                client.getSubscriptions(),
+                filter,
+                destination.start(),
+                destination.partitions(),
+                Subscription.Order.CAUSAL);
     }
 
     private long preparePartition(int partition, long cursor) throws InterruptedException {

@@ -1,14 +1,12 @@
 package io.callswitch.webhooks;
 
 import io.callswitch.client.model.Event;
-import io.callswitch.config.ConfigException;
+import io.callswitch.consumers.OutboundConnections;
 import io.callswitch.runtime.Release;
 import io.callswitch.transport.RootCauses;
-import io.netty.handler.ssl.JdkSslContext;
-import io.netty.handler.ssl.SslContextBuilder;
-import io.netty.handler.ssl.SslProvider;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.security.GeneralSecurityException;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.Optional;
@@ -16,7 +14,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
-import javax.net.ssl.SSLException;
 import org.apache.hc.client5.http.classic.methods.HttpPost;
 import org.apache.hc.client5.http.config.ConnectionConfig;
 import org.apache.hc.client5.http.impl.classic.CloseableHttpClient;
@@ -139,13 +136,11 @@ final class Endpoint {
 
     private static SSLContext createSslContext(Path authorityFile) {
         try {
-            return ((JdkSslContext) SslContextBuilder.forClient()
-                            .sslProvider(SslProvider.JDK)
-                            .trustManager(authorityFile.toFile())
-                            .build())
-                    .context();
-        } catch (SSLException | IllegalArgumentException exception) {
-            throw new ConfigException("ca_certificate: " + exception.getMessage(), exception);
+            SSLContext context = SSLContext.getInstance("TLS");
+            context.init(null, OutboundConnections.createTrustManagers(authorityFile), null);
+            return context;
+        } catch (GeneralSecurityException exception) {
+            throw new IllegalStateException("The JDK does not provide TLS", exception);
         }
     }
 }

@@ -7,12 +7,13 @@ import static java.util.Objects.requireNonNullElse;
 
 import io.callswitch.client.model.Subscription;
 import io.callswitch.config.ConfigFiles;
+import io.callswitch.consumers.BoundSubscription;
+import io.callswitch.consumers.OutboundConnections;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The content of {@code webhooks.yaml}. {@code docs/applications/webhooks.md} describes each key. */
@@ -20,10 +21,7 @@ public record WebhooksConfig(Storage database, Map<String, Destination> destinat
     public WebhooksConfig {
         checkKey(!destinations.isEmpty(), "destinations", "must list at least one");
         for (String name : destinations.keySet()) {
-            checkKey(
-                    name.matches("[A-Za-z0-9][\\w-]{0,39}"),
-                    "destinations." + name,
-                    "the name must have 1 to 40 letters, digits, '_' or '-'");
+            BoundSubscription.checkName(name, "destinations." + name);
         }
     }
 
@@ -83,19 +81,7 @@ public record WebhooksConfig(Storage database, Map<String, Destination> destinat
             maxAttempts = requireNonNullElse(maxAttempts, 10);
             maxSetAsideEvents = requireNonNullElse(maxSetAsideEvents, 1_000_000);
 
-            checkPresent(url, "url");
-            checkKey(
-                    url.getHost() != null
-                            && url.getUserInfo() == null
-                            && Objects.toString(url.getScheme()).matches("(?i)https?"),
-                    "url",
-                    "expected https://host[:port]/path, with no user name");
-            checkKey(
-                    url.getScheme().equalsIgnoreCase("https")
-                            || allowPlaintext
-                            || url.getHost().matches("localhost|\\[::1]|127(\\.\\d+){3}"),
-                    "url",
-                    "needs https, a loopback address or allow_plaintext: true");
+            OutboundConnections.checkUrl(url, allowPlaintext, "url");
             checkPresent(secret, "secret");
             checkKey(Signer.isValidSecret(secret), "secret", Signer.SECRET_RULE);
             checkKey(

@@ -5,7 +5,6 @@ import io.callswitch.cli.support.ConnectionOptions;
 import io.callswitch.cli.support.Output;
 import io.callswitch.client.CallswitchClient;
 import io.callswitch.server.ProcessLifecycle;
-import io.callswitch.server.monitoring.Logging;
 import io.callswitch.webhooks.DestinationSender;
 import io.callswitch.webhooks.SetAsideCalls;
 import io.callswitch.webhooks.WebhooksConfig;
@@ -16,7 +15,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.event.Level;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Help.Visibility;
@@ -89,9 +87,7 @@ public final class WebhooksCommand {
     @Command(name = "run", description = "Deliver events until SIGTERM. Instances with one database share the work.")
     void runSenders(@Mixin Destinations destinations, @Mixin ConnectionOptions connection) {
         WebhooksConfig config = destinations.readConfig();
-        Logging.startJsonLog("webhooks", Level.INFO);
-        Thread.setDefaultUncaughtExceptionHandler((_, error) -> ProcessLifecycle.haltAfterFatalError(error));
-        CallswitchClient client = connection.createClient();
+        CallswitchClient client = ConsumerProcess.startProcess("webhooks", connection);
         List<DestinationSender> senders = config.destinations().entrySet().stream()
                 .map(entry -> new DestinationSender(config, entry.getKey(), entry.getValue(), client))
                 .toList();

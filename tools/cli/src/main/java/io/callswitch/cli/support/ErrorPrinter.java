@@ -1,5 +1,6 @@
 package io.callswitch.cli.support;
 
+import io.callswitch.archive.ArchiveException;
 import io.callswitch.backup.BackupException;
 import io.callswitch.client.model.CallswitchException;
 import io.callswitch.config.ConfigException;
@@ -18,8 +19,12 @@ public final class ErrorPrinter implements CommandLine.IExecutionExceptionHandle
                 : exception;
         String message = switch (cause) {
             case CallswitchException failure -> describeFailure(failure) + describeOutcome(failure);
-            case BackupException _, CommandException _, ConfigException _, LaunchException _, UncheckedIOException _ ->
-                cause.getMessage();
+            case ArchiveException _,
+                    BackupException _,
+                    CommandException _,
+                    ConfigException _,
+                    LaunchException _,
+                    UncheckedIOException _ -> cause.getMessage();
             default -> throw exception;
         };
         commandLine.getErr().println("error: " + message);
