@@ -9,9 +9,6 @@
   </parent>
   <artifactId>callswitch-archive</artifactId>
   <description>A consumer that keeps every event in a directory or an S3-compatible store.</description>
-  <properties>
-    <aws.version>2.59.7</aws.version>
-  </properties>
   <dependencies>
     <dependency>
       <groupId>io.callswitch</groupId>
@@ -24,27 +21,9 @@
     </dependency>
     <dependency>
       <groupId>software.amazon.awssdk</groupId>
-      <artifactId>s3</artifactId>
-      <version>${aws.version}</version>
-      <exclusions>
-        <exclusion>
-          <groupId>software.amazon.awssdk</groupId>
-          <artifactId>netty-nio-client</artifactId>
-        </exclusion>
-        <exclusion>
-          <groupId>software.amazon.awssdk</groupId>
-          <artifactId>apache-client</artifactId>
-        </exclusion>
-        <exclusion>
-          <groupId>software.amazon.awssdk</groupId>
-          <artifactId>apache5-client</artifactId>
-        </exclusion>
-      </exclusions>
-    </dependency>
-    <dependency>
-      <groupId>software.amazon.awssdk</groupId>
-      <artifactId>url-connection-client</artifactId>
-      <version>${aws.version}</version>
+      <artifactId>http-auth-aws</artifactId>
+      <version>2.59.7</version>
+      <scope>test</scope>
     </dependency>
   </dependencies>
 </project>

@@ -15,7 +15,7 @@ import java.security.cert.Certificate;
 import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
 import java.util.Objects;
-import javax.net.ssl.TrustManager;
+import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
 
 /** The rules for a server that the operator configures. */
@@ -40,7 +40,7 @@ public final class OutboundConnections {
     }
 
     /** Trusts only the certificates in the PEM file {@code authorityFile}. */
-    public static TrustManager[] createTrustManagers(Path authorityFile) {
+    public static SSLContext createSslContext(Path authorityFile) {
         try (InputStream input = Files.newInputStream(authorityFile)) {
             KeyStore store = KeyStore.getInstance(KeyStore.getDefaultType());
             store.load(null, null);
@@ -53,7 +53,9 @@ public final class OutboundConnections {
             }
             var factory = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
             factory.init(store);
-            return factory.getTrustManagers();
+            SSLContext context = SSLContext.getInstance("TLS");
+            context.init(null, factory.getTrustManagers(), null);
+            return context;
         } catch (IOException | GeneralSecurityException exception) {
             throw new ConfigException("ca_certificate: cannot read " + authorityFile + ": " + exception, exception);
         }

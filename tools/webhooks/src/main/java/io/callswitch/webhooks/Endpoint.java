@@ -5,15 +5,12 @@ import io.callswitch.consumers.OutboundConnections;
 import io.callswitch.runtime.Release;
 import io.callswitch.transport.RootCauses;
 import java.io.IOException;
-import java.nio.file.Path;
-import java.security.GeneralSecurityException;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
-import javax.net.ssl.SSLContext;
 import org.apache.hc.client5.http.classic.methods.HttpPost;
 import org.apache.hc.client5.http.config.ConnectionConfig;
 import org.apache.hc.client5.http.impl.classic.CloseableHttpClient;
@@ -66,7 +63,7 @@ final class Endpoint {
                         .build());
         if (destination.caCertificate() != null) {
             connections.setTlsSocketStrategy(
-                    new DefaultClientTlsStrategy(createSslContext(destination.caCertificate())));
+                    new DefaultClientTlsStrategy(OutboundConnections.createSslContext(destination.caCertificate())));
         }
         client = HttpClients.custom()
                 .useSystemProperties()
@@ -132,15 +129,5 @@ final class Endpoint {
                         .map(time -> time.toEpochMilli() - System.currentTimeMillis())
                         .orElse(0L);
         return Math.clamp(delayMillis, 0, MAX_RETRY_AFTER_MILLIS);
-    }
-
-    private static SSLContext createSslContext(Path authorityFile) {
-        try {
-            SSLContext context = SSLContext.getInstance("TLS");
-            context.init(null, OutboundConnections.createTrustManagers(authorityFile), null);
-            return context;
-        } catch (GeneralSecurityException exception) {
-            throw new IllegalStateException("The JDK does not provide TLS", exception);
-        }
     }
 }

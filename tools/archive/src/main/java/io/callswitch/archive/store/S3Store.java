@@ -1,139 +1,74 @@
 package io.callswitch.archive.store;
 
 import io.callswitch.archive.ArchiveConfig;
-import io.callswitch.consumers.OutboundConnections;
+import io.callswitch.archive.store.S3Connection.Response;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.file.Path;
-import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Supplier;
-import java.util.function.UnaryOperator;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
-import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
-import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
-import software.amazon.awssdk.awscore.defaultsmode.DefaultsMode;
-import software.amazon.awssdk.core.ResponseBytes;
-import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
-import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
-import software.amazon.awssdk.core.exception.SdkException;
-import software.amazon.awssdk.core.sync.RequestBody;
-import software.amazon.awssdk.http.urlconnection.UrlConnectionHttpClient;
-import software.amazon.awssdk.profiles.ProfileFile;
-import software.amazon.awssdk.regions.Region;
-import software.amazon.awssdk.services.s3.S3Client;
-import software.amazon.awssdk.services.s3.model.GetObjectResponse;
-import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
-import software.amazon.awssdk.services.s3.model.PutObjectRequest;
-import software.amazon.awssdk.services.s3.model.S3Exception;
-import software.amazon.awssdk.utils.Md5Utils;
 
 /** Keeps the objects in a bucket of a store that supports {@code If-None-Match} and {@code If-Match} on writes. */
 public final class S3Store implements ObjectStore {
     private static final int PRECONDITION_FAILED = 412;
     private static final int RANGE_NOT_SATISFIABLE = 416;
-    private static final Duration ATTEMPT_TIMEOUT = Duration.ofMinutes(2);
+    private static final byte[] NO_BYTES = {};
 
     private final ArchiveConfig.S3 config;
-    private final S3Client client;
+    private final S3Connection connection;
 
-    /**
-     * The endpoint, credentials, region, defaults mode and profile file are all explicit. So the SDK runs none of its provider chains, which
-     * would read {@code ~/.aws} and contact the instance metadata service.
-     */
     public S3Store(ArchiveConfig.S3 config) {
         this.config = config;
-        var httpClient = UrlConnectionHttpClient.builder()
-                .proxyConfiguration(
-                        proxy -> proxy.useSystemPropertyValues(false).useEnvironmentVariablesValues(false));
-        Path caCertificate = config.caCertificate();
-        if (caCertificate != null) {
-            httpClient.tlsTrustManagersProvider(() -> OutboundConnections.createTrustManagers(caCertificate));
-        }
-        client = S3Client.builder()
-                .endpointOverride(config.endpoint())
-                .credentialsProvider(StaticCredentialsProvider.create(
-                        AwsBasicCredentials.create(config.accessKeyId(), config.secret())))
-                .region(Region.of(config.region()))
-                .defaultsMode(DefaultsMode.LEGACY)
-                .overrideConfiguration(overrides -> overrides
-                        .defaultProfileFile(ProfileFile.aggregator().build())
-                        .apiCallAttemptTimeout(ATTEMPT_TIMEOUT))
-                .forcePathStyle(config.pathStyle())
-                // Many stores lack chunked uploads with trailing checksums. Content-MD5 protects each upload instead.
-                .serviceConfiguration(service -> service.chunkedEncodingEnabled(false))
-                .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
-                .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
-                .httpClientBuilder(httpClient)
-                .build();
+        connection = new S3Connection(config);
     }
 
     @Override
     public @Nullable StoredObject readObject(String key) {
-        return readBytes(key, null);
+        return readBytes(key, Map.of());
     }
 
     @Override
     public byte @Nullable [] readRange(String key, int position, int length) {
-        StoredObject range = readBytes(key, "bytes=" + position + "-" + (position + length - 1));
+        StoredObject range = readBytes(key, Map.of("Range", "bytes=" + position + "-" + (position + length - 1)));
         return range == null ? null : range.content();
     }
 
     @Override
     public boolean createObject(String key, byte[] content) {
-        return writeBytes(key, content, request -> request.ifNoneMatch("*"));
+        return changeObject("PUT", key, Map.of("If-None-Match", "*"), content);
     }
 
     @Override
     public boolean replaceObject(String key, String expectedVersion, byte[] content) {
-        return writeBytes(key, content, request -> request.ifMatch(expectedVersion));
+        return changeObject("PUT", key, Map.of("If-Match", expectedVersion), content);
     }
 
     @Override
     public void putObject(String key, byte[] content) {
-        writeBytes(key, content, request -> request);
+        changeObject("PUT", key, Map.of(), content);
     }
 
     @Override
     public void deleteObject(String key) {
-        var _ = sendRequest(
-                "delete",
-                key,
-                () -> client.deleteObject(
-                        request -> request.bucket(config.bucket()).key(config.prefix() + key)));
+        changeObject("DELETE", key, Map.of(), NO_BYTES);
     }
 
     @Override
     public List<String> listKeys(String prefix, String afterKey) {
-        return sendRequest(
-                "list",
-                prefix,
-                () -> client
-                        .listObjectsV2Paginator(request -> request.bucket(config.bucket())
-                                .prefix(config.prefix() + prefix)
-                                .startAfter(afterKey.isEmpty() ? null : config.prefix() + afterKey))
-                        .contents()
-                        .stream()
-                        .map(object -> object.key().substring(config.prefix().length()))
-                        .filter(key -> !key.endsWith("/"))
-                        .sorted()
-                        .toList());
+        Map<String, String> parameters =
+                afterKey.isEmpty() ? Map.of() : Map.of("start-after", config.prefix() + afterKey);
+        return listNames(prefix, parameters, "Contents/Key").stream()
+                .filter(key -> !key.endsWith("/"))
+                .toList();
     }
 
     @Override
     public List<String> listPrefixes(String prefix) {
-        return sendRequest(
-                "list",
-                prefix,
-                () -> client
-                        .listObjectsV2Paginator(request -> request.bucket(config.bucket())
-                                .prefix(config.prefix() + prefix)
-                                .delimiter("/"))
-                        .commonPrefixes()
-                        .stream()
-                        .map(common -> common.prefix().substring(config.prefix().length()))
-                        .sorted()
-                        .toList());
+        return listNames(prefix, Map.of("delimiter", "/"), "CommonPrefixes/Prefix");
     }
 
     @Override
@@ -141,53 +76,62 @@ public final class S3Store implements ObjectStore {
         return "s3://" + config.bucket() + "/" + config.prefix();
     }
 
-    private @Nullable StoredObject readBytes(String key, @Nullable String range) {
+    private @Nullable StoredObject readBytes(String key, Map<String, String> headers) {
         try {
-            ResponseBytes<GetObjectResponse> response = client.getObjectAsBytes(request ->
-                    request.bucket(config.bucket()).key(config.prefix() + key).range(range));
-            return new StoredObject(
-                    response.asByteArrayUnsafe(), response.response().eTag());
-        } catch (NoSuchKeyException _) {
-            return null;
-        } catch (SdkException exception) {
-            if (hasStatus(exception, RANGE_NOT_SATISFIABLE)) {
-                return new StoredObject(new byte[0], "");
+            Response response = connection.sendRequest("GET", config.prefix() + key, "", headers, NO_BYTES);
+            if (response.status() == RANGE_NOT_SATISFIABLE) {
+                return new StoredObject(NO_BYTES, "");
             }
+            return response.isMissingKey()
+                    ? null
+                    : new StoredObject(response.requireSuccess().body(), response.etag());
+        } catch (IOException exception) {
             throw createFailure("read", key, exception);
         }
     }
 
-    private boolean writeBytes(String key, byte[] content, UnaryOperator<PutObjectRequest.Builder> addCondition) {
-        PutObjectRequest.Builder request = PutObjectRequest.builder()
-                .bucket(config.bucket())
-                .key(config.prefix() + key)
-                .contentMD5(Md5Utils.md5AsBase64(content));
+    private boolean changeObject(String method, String key, Map<String, String> headers, byte[] content) {
         try {
-            client.putObject(addCondition.apply(request).build(), RequestBody.fromBytes(content));
-            return true;
-        } catch (SdkException exception) {
-            if (exception instanceof NoSuchKeyException || hasStatus(exception, PRECONDITION_FAILED)) {
+            Response response = connection.sendRequest(method, config.prefix() + key, "", headers, content);
+            if (response.status() == PRECONDITION_FAILED || response.isMissingKey()) {
                 return false;
             }
-            throw createFailure("write", key, exception);
+            response.requireSuccess();
+            return true;
+        } catch (IOException exception) {
+            throw createFailure(method.equals("PUT") ? "write" : "delete", key, exception);
         }
     }
 
-    private <T> T sendRequest(String verb, String key, Supplier<T> request) {
+    private List<String> listNames(String prefix, Map<String, String> extraParameters, String elementPath) {
+        SortedMap<String, String> parameters = new TreeMap<>(extraParameters);
+        parameters.put("list-type", "2");
+        parameters.put("prefix", config.prefix() + prefix);
+        List<String> names = new ArrayList<>();
         try {
-            return request.get();
-        } catch (SdkException exception) {
-            throw createFailure(verb, key, exception);
+            for (boolean truncated = true; truncated; ) {
+                String query = parameters.entrySet().stream()
+                        .map(parameter -> parameter.getKey() + "=" + RequestSigner.encodeText(parameter.getValue()))
+                        .collect(Collectors.joining("&", "?", ""));
+                Response page = connection
+                        .sendRequest("GET", "", query, Map.of(), NO_BYTES)
+                        .requireSuccess();
+                names.addAll(page.readTexts("/ListBucketResult/" + elementPath));
+                String token = String.join("", page.readTexts("/ListBucketResult/NextContinuationToken"));
+                truncated = !token.isEmpty();
+                parameters.put("continuation-token", token);
+            }
+        } catch (IOException exception) {
+            throw createFailure("list", prefix, exception);
         }
+        return names.stream()
+                .map(name -> name.substring(config.prefix().length()))
+                .sorted()
+                .toList();
     }
 
-    private static boolean hasStatus(SdkException exception, int status) {
-        return exception instanceof S3Exception refusal && refusal.statusCode() == status;
-    }
-
-    private UncheckedIOException createFailure(String verb, String key, SdkException cause) {
+    private UncheckedIOException createFailure(String verb, String key, IOException cause) {
         return new UncheckedIOException(
-                "Cannot %s %s%s at %s (%s)".formatted(verb, this, key, config.endpoint(), cause.getMessage()),
-                new IOException(cause));
+                "Cannot %s %s%s at %s (%s)".formatted(verb, this, key, config.endpoint(), cause), cause);
     }
 }
