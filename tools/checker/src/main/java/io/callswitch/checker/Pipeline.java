@@ -11,6 +11,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Passes batches of inputs through the {@link Stages}. While one thread keeps up, it runs all stages. Otherwise batches
@@ -19,6 +20,8 @@ import java.util.stream.IntStream;
  */
 final class Pipeline {
     private static final int MAX_BATCHES_IN_FLIGHT = 512;
+    private static final int MAX_BACKLOG_OF_THREE_THREADS = 16;
+    private static final CompletableFuture<Void> COMPLETED = CompletableFuture.allOf();
 
     /** What one stage makes of this many inputs is still in the processor's cache for the next. */
     private static final int SLICE_SIZE = 64;
@@ -26,14 +29,12 @@ final class Pipeline {
     private final Stages stages;
     private final Executor executor;
     private final int batchSize;
-    private final OrderedStage callStage;
-    private final OrderedStage commandStage;
-    private final List<OrderedStage> legStages;
-    private final OrderedStage filterStage;
-    private final OrderedStage historyStage;
 
-    /** In an order that respects their dependencies. */
-    private final List<OrderedStage> orderedStages = new ArrayList<>();
+    /** Each needs only the parsed input. */
+    private final List<OrderedStage> eventStages;
+
+    /** Each needs only the results of {@link #eventStages}. */
+    private final List<OrderedStage> laterStages = new ArrayList<>();
 
     private final ArrayDeque<CompletableFuture<Void>> batchesInFlight = new ArrayDeque<>();
     private final Queue<List<? extends Input>> waitingInputs = new ConcurrentLinkedQueue<>();
@@ -43,13 +44,13 @@ final class Pipeline {
         this.stages = stages;
         this.executor = executor;
         this.batchSize = batchSize;
-        callStage = new OrderedStage(slice -> slice.forEach(stages::checkCalls));
-        commandStage = new OrderedStage(slice -> slice.forEach(stages::checkCommands));
-        legStages = IntStream.range(0, LegUpdate.PARTITION_COUNT)
-                .mapToObj(partition -> new OrderedStage(slice -> stages.checkLegs(partition, slice)))
-                .toList();
-        filterStage = new OrderedStage(stages::matchFilters);
-        historyStage = new OrderedStage(stages::writeHistory);
+        eventStages = List.of(
+                new OrderedStage(slice -> slice.forEach(stages::checkCalls)),
+                new OrderedStage(slice -> slice.forEach(stages::checkCommands)));
+        IntStream.range(0, LegUpdate.PARTITION_COUNT)
+                .forEach(partition -> laterStages.add(new OrderedStage(slice -> stages.checkLegs(partition, slice))));
+        laterStages.add(new OrderedStage(stages::matchFilters));
+        laterStages.add(new OrderedStage(stages::writeHistory));
     }
 
     void submitInput(Input input) {
@@ -81,35 +82,51 @@ final class Pipeline {
             while (!batchesInFlight.isEmpty() && batchesInFlight.element().isDone()) {
                 batchesInFlight.remove().join();
             }
-            batchesInFlight.add(batchesInFlight.isEmpty() ? runOnOneThread(batch) : runOnManyThreads(batch));
+            batchesInFlight.add(runStages(batch, batchesInFlight.size()));
         }
         while (batchesInFlight.size() > maxRemainingCount) {
             batchesInFlight.remove().join();
         }
     }
 
-    private CompletableFuture<Void> runOnOneThread(List<Input> batch) {
-        var checked = CompletableFuture.runAsync(
-                () -> runInSlices(batch, slice -> {
-                    slice.forEach(stages::parseInput);
-                    orderedStages.forEach(stage -> stage.step.accept(slice));
-                }),
-                executor);
-        orderedStages.forEach(stage -> stage.lastBatch = checked);
-        return checked;
+    /** Each further thread fetches the batch from another core's cache, so the stages are divided only as far as the backlog needs. */
+    private CompletableFuture<Void> runStages(List<Input> batch, int backlogCount) {
+        if (backlogCount == 0) {
+            return runTogether(
+                    batch,
+                    COMPLETED,
+                    Stream.of(List.of(createParseStage()), eventStages, laterStages)
+                            .flatMap(List::stream)
+                            .toList());
+        }
+        var parsed = runTogether(batch, COMPLETED, List.of(createParseStage()));
+        if (backlogCount < MAX_BACKLOG_OF_THREE_THREADS) {
+            return runTogether(batch, runTogether(batch, parsed, eventStages), laterStages);
+        }
+        return runSeparately(batch, runSeparately(batch, parsed, eventStages), laterStages);
     }
 
-    private CompletableFuture<Void> runOnManyThreads(List<Input> batch) {
-        var parsed = CompletableFuture.runAsync(() -> batch.forEach(stages::parseInput), executor);
-        var callsChecked = callStage.addBatch(batch, parsed);
-        var legUpdatesReady = CompletableFuture.allOf(callsChecked, commandStage.addBatch(batch, parsed));
-        var legsChecked = legStages.stream()
-                .map(stage -> stage.addBatch(batch, legUpdatesReady))
-                .toArray(CompletableFuture<?>[]::new);
-        return CompletableFuture.allOf(
-                CompletableFuture.allOf(legsChecked),
-                filterStage.addBatch(batch, callsChecked),
-                historyStage.addBatch(batch, parsed));
+    /** A new instance has no previous batch to wait for. */
+    private OrderedStage createParseStage() {
+        return new OrderedStage(slice -> slice.forEach(stages::parseInput));
+    }
+
+    private CompletableFuture<Void> runSeparately(
+            List<Input> batch, CompletableFuture<Void> input, List<OrderedStage> group) {
+        return CompletableFuture.allOf(group.stream()
+                .map(stage -> runTogether(batch, input, List.of(stage)))
+                .toArray(CompletableFuture<?>[]::new));
+    }
+
+    /** Runs {@code group} in one task, once {@code input} and the previous batch of each of its stages are complete. */
+    private CompletableFuture<Void> runTogether(
+            List<Input> batch, CompletableFuture<Void> input, List<OrderedStage> group) {
+        var prerequisites = Stream.concat(Stream.of(input), group.stream().map(stage -> stage.lastBatch));
+        var finished = CompletableFuture.allOf(prerequisites.toArray(CompletableFuture<?>[]::new))
+                .thenRunAsync(
+                        () -> runInSlices(batch, slice -> group.forEach(stage -> stage.step.accept(slice))), executor);
+        group.forEach(stage -> stage.lastBatch = finished);
+        return finished;
     }
 
     private static void runInSlices(List<Input> batch, Consumer<List<Input>> step) {
@@ -118,18 +135,12 @@ final class Pipeline {
         }
     }
 
-    private final class OrderedStage {
-        private final Consumer<List<Input>> step;
-        private CompletableFuture<Void> lastBatch = CompletableFuture.allOf();
+    private static final class OrderedStage {
+        final Consumer<List<Input>> step;
+        CompletableFuture<Void> lastBatch = COMPLETED;
 
         OrderedStage(Consumer<List<Input>> step) {
             this.step = step;
-            orderedStages.add(this);
-        }
-
-        CompletableFuture<Void> addBatch(List<Input> batch, CompletableFuture<Void> previousStage) {
-            lastBatch = lastBatch.runAfterBothAsync(previousStage, () -> runInSlices(batch, step), executor);
-            return lastBatch;
         }
     }
 }
