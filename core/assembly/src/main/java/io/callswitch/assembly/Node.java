@@ -137,12 +137,14 @@ public final class Node {
     /** Returns whether the node has caught up and can serve each of its roles. */
     public boolean isReady() {
         // A shard refuses each UUIDv7 from before the end of its recovery, so clients must wait for that.
-        return isReadyExceptForRecoveries() && (shards == null || !shards.hasRecoveringReplica());
+        return isReadyExceptForRecoveries()
+                && (feed == null || feed.hasAllEvents())
+                && (shards == null || !shards.hasRecoveringReplica());
     }
 
-    /** Like {@link #isReady}, but true during the recovery of a shard, since the node's other shards serve meanwhile. */
+    /** Like {@link #isReady}, but true during the recovery of a shard, since the node's other shards serve meanwhile, and during the feed's backfill. */
     public boolean isReadyExceptForRecoveries() {
-        return controller.isReady()
+        return (controller.isReady() || (feed != null && !feed.hasAllEvents() && controller.isReadyExceptForFeed()))
                 && (shards == null || controller.isOnline())
                 && (feed == null || feed.isAvailable());
     }

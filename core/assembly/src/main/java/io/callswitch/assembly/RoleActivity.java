@@ -39,7 +39,7 @@ record RoleActivity(
 
     @Override
     public boolean isFeedAvailable() {
-        return feed == null || feed.isAvailable();
+        return feed == null || feed.hasAllEvents();
     }
 
     @Override

@@ -184,6 +184,11 @@ public final class Controller implements ClusterView {
                 && (feedAvailable || (feedLog != null && feedLog.isIsolated()));
     }
 
+    /** Like {@link #isReady}, but the node's replica of the feed may still await its promotion. */
+    public boolean isReadyExceptForFeed() {
+        return tokens.isLoaded() && replication.isReady(log -> log.getGroupId() == Groups.FEED);
+    }
+
     /** Returns whether consumers belong on other gateways.  */
     public boolean isRefusingStreams() {
         return local.isRefusingStreams();

@@ -41,7 +41,7 @@ public record DeliverySettings(
                 /* pageBytes= */ 64 << 10,
                 /* stepBytes= */ 512 << 10,
                 /* recentBytes= */ 128 << 20,
-                /* pageCacheBytes= */ 32 << 20,
+                /* pageCacheBytes= */ 64 << 20,
                 /* turnMicros= */ 2000,
                 /* pauseAckedOffsets= */ FeedSettings.createDefault().maxAckedOffsets() / 2,
                 /* maxPendingQueries= */ 2048,

@@ -127,6 +127,25 @@ class BacklogTest {
     }
 
     @Test
+    void replayOfOneCallReadsOnlyThePagesWithItsEvents() {
+        node = new TestGateway(1, DeliverySettings.createSmall());
+        for (int sequence = 1; sequence <= 3; sequence++) {
+            node.publishEvents("sales", 5000);
+            Event event =
+                    TestEvents.createEvent(TestEvents.createCall("c9-zzzz", "support"), sequence, EventType.LEG_HELD);
+            node.runOnCore(() -> node.feed.appendEvents(List.of(event)));
+        }
+        node.publishEvents("sales", 5000);
+
+        RecordingSink sink =
+                startStream(Filter.newBuilder().addCallIds("c9-zzzz").build(), 0);
+        node.runUntil(() -> node.getMetric("live_streams") == 1);
+
+        assertThat(sink.offsets).containsExactly(5001L, 10_002L, 15_003L);
+        assertThat(node.getMetric("page_reads")).isLessThan(10);
+    }
+
+    @Test
     void reportsTheGrowthOfABacklogButNotItsLength() {
         node = new TestGateway(1, DeliverySettings.createSmall());
         node.publishEvents("sales", 5000);

@@ -34,11 +34,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A feed replica that a test controls. Its subscriptions use the production table. */
@@ -152,6 +154,27 @@ final class InMemoryFeed implements Feed, Subscriptions {
             }
             return Result.of(new EventBatch(afterOffset + 1, encoded));
         });
+    }
+
+    @Override
+    public void findUnrelatedOffset(Set<String> callIds, long afterOffset, Consumer<Result<Long>> callback) {
+        completeLater(callback, () -> {
+            if (afterOffset < floorOffset) {
+                return Result.ofError(ErrorCode.CURSOR_EXPIRED, "Below the floor");
+            }
+            int index = (int) afterOffset;
+            while (index < events.size() && !isRelated(events.get(index), callIds)) {
+                index++;
+            }
+            return Result.of((long) index);
+        });
+    }
+
+    private static boolean isRelated(Event event, Set<String> callIds) {
+        return callIds.contains(event.getCallId())
+                || callIds.contains(event.getSourceCallId())
+                || Stream.concat(event.getSourcesList().stream(), event.getTargetsList().stream())
+                        .anyMatch(call -> callIds.contains(call.getCallId()));
     }
 
     @Override

@@ -5,7 +5,6 @@ import com.google.protobuf.UnsafeByteOperations;
 import io.callswitch.feed.codec.EventHeader;
 import io.callswitch.feed.proto.EventBlock;
 import io.callswitch.protocol.EventBlockBuilder;
-import io.callswitch.protocol.proto.Event;
 import io.callswitch.protocol.wire.Wire;
 import io.callswitch.protocol.wire.WireMessage;
 import java.util.List;
@@ -107,9 +106,7 @@ public final class EventBatch {
     public long findMaxTimeMicros() {
         long maxMicros = 0;
         for (int index = 0; index < eventCount; index++) {
-            maxMicros = Math.max(
-                    maxMicros,
-                    wrapEvent(index, Event.TIME_MICROS_FIELD_NUMBER).getLong(Event.TIME_MICROS_FIELD_NUMBER));
+            maxMicros = Math.max(maxMicros, readHeader(index).readTimeMicros());
         }
         return maxMicros;
     }

@@ -2,6 +2,8 @@ package io.callswitch.feed;
 
 import io.callswitch.feed.proto.Filter;
 import io.callswitch.protocol.Result;
+import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /**
@@ -13,7 +15,7 @@ import java.util.function.Consumer;
 public interface Feed {
     void addListener(FeedListener listener);
 
-    /** Returns whether this replica follows a leader and holds every retained event. An election keeps it true. */
+    /** Returns whether this replica follows a leader and holds every retained event after {@link #getBackfillEndOffset}. An election keeps it true. */
     boolean isAvailable();
 
     /** Returns the last offset that this replica has applied. */
@@ -21,6 +23,11 @@ public interface Feed {
 
     /** Returns the offset before the first retained event. An {@code after_offset} below it has expired. */
     long getFloorOffset();
+
+    /** Returns the offset through which a new replica is still copying events, or 0. A read that needs one of them fails with {@code UNAVAILABLE}. */
+    default long getBackfillEndOffset() {
+        return 0;
+    }
 
     /**
      * Returns the current value of an offset from before a recovery of the feed, or of 0 for the beginning. Any other
@@ -44,6 +51,14 @@ public interface Feed {
      * only if {@code afterOffset >= getEndOffset()}. Fails with {@code CURSOR_EXPIRED} below the floor.
      */
     void readEvents(long afterOffset, int maxBytes, Consumer<Result<EventBatch>> callback);
+
+    /** Like {@link #readEvents}, for a long scan: several threads share the work, and the consecutive batches are not copied into one. */
+    default void readBatches(long afterOffset, int maxBytes, Consumer<Result<List<EventBatch>>> callback) {
+        readEvents(afterOffset, maxBytes, result -> callback.accept(result.map(List::of)));
+    }
+
+    /** Finds an offset, from {@code afterOffset} on, through which no later event is of, creates, closes or corrects one of the calls. */
+    void findUnrelatedOffset(Set<String> callIds, long afterOffset, Consumer<Result<Long>> callback);
 
     /** Reads a call's events after {@code afterSequence}. Fails with {@code CALL_NOT_FOUND} if none is retained. */
     void readJournal(String callId, long afterSequence, int maxEvents, Consumer<Result<JournalPage>> callback);

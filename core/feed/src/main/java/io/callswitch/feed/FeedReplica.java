@@ -28,6 +28,7 @@ import io.callswitch.runtime.DiskBudget;
 import io.callswitch.runtime.Environment;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -71,6 +72,7 @@ public final class FeedReplica implements Feed {
                 cluster::hasCurrentSettings,
                 replication::isReachable,
                 nodeId -> nodeId.equals(replication.getLeaderId(Groups.FEED)),
+                this::isLearner,
                 this::sendMessage);
         availability = new Availability(environment, settings.leaderlessTimeoutMicros(), listeners);
         var forwarder = new OperationForwarder(
@@ -151,6 +153,16 @@ public final class FeedReplica implements Feed {
     }
 
     @Override
+    public long getBackfillEndOffset() {
+        return store.isBackfilling() ? getOffsets().toPublic(store.getBackfillEndOffset()) : 0;
+    }
+
+    /** Returns whether this replica is available, and can serve every retained event. */
+    public boolean hasAllEvents() {
+        return isAvailable() && !store.isBackfilling();
+    }
+
+    @Override
     public long translateOffset(long offset) {
         return getOffsets().translateOffset(offset);
     }
@@ -167,18 +179,42 @@ public final class FeedReplica implements Feed {
 
     @Override
     public void readEvents(long afterOffset, int maxBytes, Consumer<Result<EventBatch>> callback) {
-        if (!availability.admitRequest(callback)) {
-            return;
-        }
-        if (afterOffset < getFloorOffset()) {
-            callback.accept(new Result.Failure<>(SegmentLog.describeExpiry(afterOffset, getFloorOffset())));
-        } else {
-            OffsetMap offsets = getOffsets();
+        OffsetMap offsets = getOffsets();
+        if (admitRead(afterOffset, callback)) {
             store.readEvents(
                     offsets.toStored(afterOffset),
                     maxBytes,
                     result -> callback.accept(result.map(offsets::toPublicBatch)));
         }
+    }
+
+    @Override
+    public void readBatches(long afterOffset, int maxBytes, Consumer<Result<List<EventBatch>>> callback) {
+        OffsetMap offsets = getOffsets();
+        if (admitRead(afterOffset, callback)) {
+            store.readBatches(
+                    offsets.toStored(afterOffset),
+                    maxBytes,
+                    result -> callback.accept(result.map(batches ->
+                            batches.stream().map(offsets::toPublicBatch).toList())));
+        }
+    }
+
+    @Override
+    public void findUnrelatedOffset(Set<String> callIds, long afterOffset, Consumer<Result<Long>> callback) {
+        OffsetMap offsets = getOffsets();
+        if (admitRead(afterOffset, callback)) {
+            store.findUnrelatedOffset(
+                    callIds, offsets.toStored(afterOffset), result -> callback.accept(result.map(offsets::toPublic)));
+        }
+    }
+
+    private <T> boolean admitRead(long afterOffset, Consumer<Result<T>> callback) {
+        if (isAvailable() && afterOffset < getFloorOffset()) {
+            callback.accept(new Result.Failure<>(SegmentLog.describeExpiry(afterOffset, getFloorOffset())));
+            return false;
+        }
+        return availability.admitRequest(callback);
     }
 
     @Override
@@ -305,8 +341,10 @@ public final class FeedReplica implements Feed {
             space.onTick(log, !isAvailable());
             resetAvailabilityIfIsolated();
             availability.update(
-                    log.isCaughtUp() && !getOffsets().needsBase(log.getTerm()) && machine.canAcceptEntries(),
-                    store.isComplete() && !store.lacksOldestEvents());
+                    (store.isBackfilling() ? log.hasAppliedBacklog() : log.isCaughtUp())
+                            && !getOffsets().needsBase(log.getTerm())
+                            && machine.canAcceptEntries(),
+                    store.isComplete() && (!store.lacksOldestEvents() || store.isBackfilling()));
             machine.onProposalsResumed();
             copier.copyMissingEvents();
         }
@@ -328,6 +366,10 @@ public final class FeedReplica implements Feed {
 
     private boolean hasCompactForm(Operation operation) {
         return machine.getState().getSubscriptionTable().hasCompactForm(operation);
+    }
+
+    private boolean isLearner() {
+        return machine.isLearner();
     }
 
     private long getAppliedBatchCount() {

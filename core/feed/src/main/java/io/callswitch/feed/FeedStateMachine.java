@@ -39,7 +39,8 @@ import org.jspecify.annotations.Nullable;
  *   <li>A replica compacts the feed's log only once its own segments are synced that far ({@link #canCompactThrough}).
  *   <li>A replica that installs a snapshot skips events. It appends no entry and does not campaign ({@link #canAcceptEntries}), and is not
  *       promoted ({@link #isReadyForPromotion}), until it has copied and synced them. So every voter that counts toward a
- *       commit holds all earlier events, and a change of members, which is a commit too, leaves them on the new majority.
+ *       commit holds all earlier events, and a change of members, which is a commit too, leaves them on the new majority. Only a learner, which counts toward no commit,
+ *       appends entries while it still copies the oldest events.
  * </ol>
  *
  * <p>The simulation's {@code FeedDurabilityCheck} verifies the result.
@@ -252,12 +253,16 @@ final class FeedStateMachine implements StateMachine {
 
     @Override
     public boolean isReadyForPromotion() {
-        return store.isComplete();
+        return store.isComplete() && !store.isBackfilling();
+    }
+
+    boolean isLearner() {
+        return log != null && !log.isVoter();
     }
 
     @Override
     public boolean canAcceptEntries() {
-        return store.canAcceptEvents() && !store.isDiskExhausted();
+        return store.canAcceptEvents() && !store.isDiskExhausted() && (!store.isBackfilling() || isLearner());
     }
 
     /** A recovery's seed must lead to add the nodes from which it copies its gap. It proposes no event until then. */

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.callswitch.feed.proto.Filter;
 import io.callswitch.protocol.ErrorCode;
-import io.callswitch.testing.ExpectedFailure;
 import org.junit.jupiter.api.Test;
 
 class LiveCallsTest {
@@ -82,7 +81,6 @@ class LiveCallsTest {
     }
 
     @Test
-    @ExpectedFailure(bug = "J26", message = "busy workers")
     void firstSnapshotLeavesACoreForDelivery() {
         int gatewayCoreCount = 4;
         var cluster = new FeedCluster(1, FeedCluster.SMALL_SETTINGS, 1, 0, /* servesSnapshots= */ false);

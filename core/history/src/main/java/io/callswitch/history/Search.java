@@ -34,8 +34,10 @@ abstract class Search<T> {
 
     /** Runs {@code reader} on the worker. */
     final <V> void readIndex(Function<HistoryIndex, V> reader, Consumer<V> onSuccess) {
-        if (!feed.isAvailable()) {
-            finishSearch(Result.ofError(ErrorCode.UNAVAILABLE, "This gateway does not follow the feed."));
+        if (!feed.hasAllEvents()) {
+            finishSearch(Result.ofError(
+                    ErrorCode.UNAVAILABLE,
+                    "This gateway does not follow the feed, or is still copying its oldest events."));
             return;
         }
         updater.submitTask(

@@ -78,6 +78,12 @@ public interface ReplicatedLog {
     /** Returns whether this replica is a voter or a desired learner, has caught up with a leader, and can sync. */
     boolean isCaughtUp();
 
+    /** Like {@link #isCaughtUp}, but also true for a learner that awaits its promotion. */
+    boolean hasAppliedBacklog();
+
+    /** Returns whether the latest members have this replica, with its present disk, as a voter. */
+    boolean isVoter();
+
     /** Returns whether this replica reaches neither a leader nor a majority of the voters. */
     boolean isIsolated();
 

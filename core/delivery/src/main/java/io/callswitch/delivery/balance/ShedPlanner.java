@@ -49,10 +49,11 @@ final class ShedPlanner {
                 : List.of();
     }
 
-    /** Returns whether so many streams are connecting or catching up that the gateway should get no further ones. */
+    /** Returns whether so many streams, or streams with so many events, are connecting or catching up that the gateway should get no further ones. */
     static boolean hasBacklog(List<Sample> samples) {
-        long startingCount = samples.stream().filter(Sample::starting).count();
-        return startingCount >= Math.max(MIN_STARTING_STREAM_COUNT, samples.size() / STREAM_TO_STARTING_RATIO);
+        List<Sample> starting = samples.stream().filter(Sample::starting).toList();
+        return starting.size() >= Math.max(MIN_STARTING_STREAM_COUNT, samples.size() / STREAM_TO_STARTING_RATIO)
+                || 2 * sumEventRates(starting) > sumEventRates(samples);
     }
 
     static long sumCosts(List<Sample> samples) {

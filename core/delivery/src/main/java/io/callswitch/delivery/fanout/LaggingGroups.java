@@ -186,6 +186,11 @@ final class LaggingGroups {
                 }
                 return;
             }
+            if (group.getUnrelatedOffset() > group.getOffset()) {
+                budget.chargeMicros(1);
+                group.skipTo(Math.min(limitOffset, group.getUnrelatedOffset()));
+                continue;
+            }
             List<EventPage> pages = loader.takePages(group, limitOffset, lane);
             if (pages.isEmpty()) {
                 return;

@@ -6,12 +6,18 @@ import io.callswitch.delivery.page.EventPage;
 import io.callswitch.delivery.page.PageCache;
 import io.callswitch.delivery.page.RecentPages;
 import io.callswitch.feed.EventBatch;
+import io.callswitch.feed.Feed;
 import io.callswitch.protocol.ErrorCode;
 import io.callswitch.protocol.Problem;
+import io.callswitch.protocol.Result;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Finds pages for the groups of one loop, in {@link RecentPages} or else in the feed, where it reads ahead of them. */
@@ -21,7 +27,8 @@ final class PageLoader {
     /** Each of four {@link Lane}s may have one read in {@link #loadedPages}, and one running. */
     private static final int READS_PER_CACHE = 8;
 
-    private static final int LOADED_TO_USED_BYTES_RATIO = 4;
+    private static final int LOADED_TO_USED_BYTES_RATIO = 8;
+    private static final int TYPICAL_EVENT_BYTES = 400;
 
     private final LoopContext context;
     private final RecentPages recentPages;
@@ -84,7 +91,12 @@ final class PageLoader {
             byteCount += pages.getLast().getByteCount();
         }
         if (offset < limitOffset && !lane.reading && (lane.readsAhead || pages.isEmpty())) {
-            readAhead(group, offset, lane);
+            Set<String> callIds = group.collectFollowedCalls();
+            if (callIds.isEmpty()) {
+                readAhead(group, offset, lane);
+            } else if (pages.isEmpty()) {
+                skipOrRead(group, callIds, lane);
+            }
         }
         return pages;
     }
@@ -129,28 +141,77 @@ final class PageLoader {
         }
     }
 
-    /** A read crosses three threads and starts where the previous one ended, so a long scan needs large ones. */
+    /** Asks the store's index for the next event of {@code callIds}. The reads stay small while it finds long distances. */
+    private void skipOrRead(ReaderGroup group, Set<String> callIds, Lane lane) {
+        long afterOffset = group.getOffset();
+        DeliverySettings settings = context.settings();
+        Runnable read = () -> readBatches(
+                group, afterOffset, lane, Math.clamp(2L * group.readBytes, settings.pageBytes(), getMaxReadBytes()));
+        if (group.getUnrelatedOffset() == afterOffset && afterOffset > 0) {
+            read.run();
+            return;
+        }
+        LongConsumer onFound = group.prepareSearch();
+        this.<Long>callFeed(
+                afterOffset,
+                lane,
+                (feed, callback) -> feed.findUnrelatedOffset(callIds, afterOffset, callback),
+                foundOffset -> {
+                    if (foundOffset == afterOffset) {
+                        read.run();
+                    } else {
+                        group.readBytes =
+                                foundOffset - afterOffset > group.readBytes / TYPICAL_EVENT_BYTES ? 0 : group.readBytes;
+                        onFound.accept(foundOffset);
+                    }
+                    listener.onPagesLoaded();
+                });
+    }
+
+    /** A read crosses four threads and starts where the previous one ended, so a long scan needs large ones. */
     private void readPages(ReaderGroup group, long afterOffset, Lane lane) {
+        int limitBytes = getMaxReadBytes();
+        readBatches(
+                group,
+                afterOffset,
+                lane,
+                lane.readsAhead
+                        ? Math.clamp(2L * group.readBytes, context.settings().stepBytes(), limitBytes)
+                        : limitBytes);
+    }
+
+    private int getMaxReadBytes() {
+        return context.settings().pageCacheBytes() / READS_PER_CACHE;
+    }
+
+    private void readBatches(ReaderGroup group, long afterOffset, Lane lane, int maxBytes) {
+        if (!readingAfterOffsets.contains(afterOffset)) {
+            group.readBytes = maxBytes;
+        }
+        this.<List<EventBatch>>callFeed(
+                afterOffset, lane, (feed, callback) -> feed.readBatches(afterOffset, maxBytes, callback), batches -> {
+                    lane.loadedOffset = batches.getLast().getLastOffset();
+                    addBatches(afterOffset, batches);
+                });
+    }
+
+    /** Has no effect while another operation for {@code afterOffset} runs, whose end wakes every group. */
+    private <T> void callFeed(
+            long afterOffset, Lane lane, BiConsumer<Feed, Consumer<Result<T>>> operation, Consumer<T> onSuccess) {
         if (!readingAfterOffsets.add(afterOffset)) {
             return;
         }
-        DeliverySettings settings = context.settings();
-        int limitBytes = settings.pageCacheBytes() / READS_PER_CACHE;
-        int maxBytes =
-                lane.readsAhead ? Math.clamp(2L * group.readBytes, settings.stepBytes(), limitBytes) : limitBytes;
-        group.readBytes = maxBytes;
         lane.reading = true;
         Runnable finishRead = () -> {
             lane.reading = false;
             readingAfterOffsets.remove(afterOffset);
         };
         context.feedClient()
-                .<EventBatch>callFeed(
-                        (feed, callback) -> feed.readEvents(afterOffset, maxBytes, callback),
-                        batch -> {
+                .callFeed(
+                        operation,
+                        result -> {
                             finishRead.run();
-                            lane.loadedOffset = batch.getLastOffset();
-                            addBatch(afterOffset, batch);
+                            onSuccess.accept(result);
                         },
                         problem -> {
                             finishRead.run();
@@ -158,27 +219,48 @@ final class PageLoader {
                         });
     }
 
-    private void addBatch(long afterOffset, EventBatch batch) {
-        int eventCount = batch.getEventCount();
-        if (eventCount == 0) {
+    private void addBatches(long afterOffset, List<EventBatch> batches) {
+        EventBatch first = batches.getFirst();
+        if (first.getEventCount() == 0) {
             listener.onReadFailed(
                     afterOffset,
                     new Problem(ErrorCode.UNAVAILABLE, "This gateway has no event after offset " + afterOffset + "."));
             return;
         }
-        if (batch.getFirstOffset() != afterOffset + 1) {
+        if (first.getFirstOffset() != afterOffset + 1) {
             throw new IllegalStateException(
-                    "A read after offset " + afterOffset + " started at offset " + batch.getFirstOffset());
+                    "A read after offset " + afterOffset + " started at offset " + first.getFirstOffset());
         }
-        int pageCount = Math.clamp(batch.countBytes() / context.settings().pageBytes(), 1, eventCount);
-        int eventsPerPage = Math.ceilDiv(eventCount, pageCount);
         // The awaited page is added last, so that an event larger than the cache cannot evict it.
-        for (int start = (eventCount - 1) / eventsPerPage * eventsPerPage; start >= 0; start -= eventsPerPage) {
-            loadedPages.addPage(new EventPage(batch.slice(start, Math.min(start + eventsPerPage, eventCount))));
+        for (EventBatch page :
+                dividePages(batches, context.settings().pageBytes()).reversed()) {
+            loadedPages.addPage(new EventPage(page));
             context.metrics().pageReads.increment();
         }
         onCacheChanged();
         listener.onPagesLoaded();
+    }
+
+    /** Divides the large batches, and joins the small ones that a low rate leaves. */
+    private static List<EventBatch> dividePages(List<EventBatch> batches, int pageBytes) {
+        List<EventBatch> pages = new ArrayList<>();
+        int startIndex = 0;
+        long byteCount = 0;
+        for (int index = 0; index < batches.size(); index++) {
+            byteCount += batches.get(index).countBytes();
+            if (byteCount >= pageBytes / 2 || index == batches.size() - 1) {
+                EventBatch batch = EventBatch.concatenateBatches(
+                        batches.get(startIndex).getFirstOffset(), batches.subList(startIndex, index + 1));
+                int eventCount = batch.getEventCount();
+                int eventsPerPage = Math.ceilDiv(eventCount, Math.clamp(byteCount / pageBytes, 1, eventCount));
+                for (int start = 0; start < eventCount; start += eventsPerPage) {
+                    pages.add(batch.slice(start, Math.min(start + eventsPerPage, eventCount)));
+                }
+                startIndex = index + 1;
+                byteCount = 0;
+            }
+        }
+        return pages;
     }
 
     private void onCacheChanged() {

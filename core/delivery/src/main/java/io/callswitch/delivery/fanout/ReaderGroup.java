@@ -5,14 +5,18 @@ import io.callswitch.delivery.LoopContext;
 import io.callswitch.delivery.page.EventPage;
 import io.callswitch.delivery.stream.StreamReader;
 import io.callswitch.feed.EventBatch;
+import io.callswitch.feed.proto.Filter;
 import io.callswitch.protocol.Problem;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 
 /**
  * Readers that pass the feed together, so that each page is read, matched and rendered once for all of them. A group that has
@@ -30,6 +34,8 @@ final class ReaderGroup {
 
     /** A scanner passes most events by their signatures. */
     private static final int SCANNED_BYTES_PER_MICROSECOND = 30_000;
+
+    private static final int MAX_SEARCHED_CALL_COUNT = 256;
 
     private static final int MICROS_PER_MOVED_STREAM = 2;
 
@@ -61,6 +67,11 @@ final class ReaderGroup {
 
     /** The size of this group's next read from the feed, or 0 before the first. */
     int readBytes;
+
+    /** No event through this offset matters to any of the present readers. */
+    private long unrelatedOffset;
+    /** Counts the readers that have joined, each of which outdates a search for {@link #unrelatedOffset}. */
+    private long joinCount;
 
     /**
      * Creates an empty group.
@@ -103,7 +114,7 @@ final class ReaderGroup {
         return !collectingSelections.isEmpty() || !dueSelections.isEmpty();
     }
 
-    /** Sets the offset of an empty group. */
+    /** Sets the offset of an empty group, or passes events that matter to no reader. */
     void skipTo(long newOffset) {
         sendAllEvents(WorkBudget.createUnlimited());
         offset = newOffset;
@@ -117,6 +128,7 @@ final class ReaderGroup {
             return created;
         });
         selection.readers.add(reader);
+        recordJoin();
         streamCount++;
         reader.onJoined(selection, live);
     }
@@ -133,6 +145,45 @@ final class ReaderGroup {
     /** The position of {@code scanner} must be at least the group's offset. */
     void addScanner(PageScanner scanner) {
         scanners.add(scanner);
+        recordJoin();
+    }
+
+    private void recordJoin() {
+        joinCount++;
+        unrelatedOffset = 0;
+    }
+
+    long getUnrelatedOffset() {
+        return unrelatedOffset;
+    }
+
+    /** Returns the receiver of a search that starts at the present offset. It ignores the result if the group has changed by then. */
+    LongConsumer prepareSearch() {
+        long searchJoinCount = joinCount;
+        long searchOffset = offset;
+        return foundOffset -> {
+            if (joinCount == searchJoinCount && offset == searchOffset) {
+                unrelatedOffset = foundOffset;
+            }
+        };
+    }
+
+    /** Returns the calls that the readers follow, if they are few and no reader can match an event of another call. Otherwise the result is empty. */
+    Set<String> collectFollowedCalls() {
+        if (live || !scanners.isEmpty()) {
+            return Set.of();
+        }
+        Set<String> callIds = new HashSet<>();
+        for (Selection selection : selections.values()) {
+            Filter filter = selection.matcher.getFilter();
+            if (filter.getCallIdsCount() == 0
+                    || filter.getInteractionIdsCount() > 0
+                    || callIds.size() + filter.getCallIdsCount() > MAX_SEARCHED_CALL_COUNT) {
+                return Set.of();
+            }
+            callIds.addAll(selection.matcher.getFollowedCallIds());
+        }
+        return callIds;
     }
 
     /** Returns the last offset that any reader can take now. */

@@ -156,7 +156,7 @@ public final class EventMatcher {
         return types;
     }
 
-    Set<String> getFollowedCallIds() {
+    public Set<String> getFollowedCallIds() {
         Set<String> callIds = new HashSet<>(callDescendants);
         callIds.addAll(interactionDescendants);
         return callIds;

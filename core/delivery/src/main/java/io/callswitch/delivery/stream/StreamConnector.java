@@ -24,7 +24,12 @@ final class StreamConnector {
     private boolean hasFormat4;
 
     /** The offsets that a stream may start after, and the requested one in the feed's current numbering. */
-    record Bounds(long floorOffset, long endOffset, OptionalLong requestedOffset, boolean offsetLost) {}
+    record Bounds(
+            long floorOffset,
+            long backfillEndOffset,
+            long endOffset,
+            OptionalLong requestedOffset,
+            boolean offsetLost) {}
 
     /** A linearizable view of a subscription, which this stream has taken if {@code connected}. */
     record SubscriptionView(Subscription subscription, Bounds bounds, boolean connected) {}
@@ -44,6 +49,7 @@ final class StreamConnector {
     private Bounds getBounds(Feed feed) {
         return new Bounds(
                 feed.getFloorOffset(),
+                feed.getBackfillEndOffset(),
                 feed.getEndOffset(),
                 offsetOverridden
                         ? OptionalLong.empty()
@@ -139,7 +145,8 @@ final class StreamConnector {
 
     private boolean isOffsetValidLocally(Feed feed, Subscription local) {
         long afterOffset = request.afterOffset().orElse(local.ackedOffset());
-        return afterOffset >= Math.max(local.ackedOffset(), feed.getFloorOffset())
+        return afterOffset
+                        >= Math.max(local.ackedOffset(), Math.max(feed.getFloorOffset(), feed.getBackfillEndOffset()))
                 && afterOffset <= feed.getEndOffset();
     }
 

@@ -12,6 +12,7 @@ import io.callswitch.feed.ConnectCondition;
 import io.callswitch.feed.Feed;
 import io.callswitch.feed.Subscription;
 import io.callswitch.feed.proto.Filter;
+import io.callswitch.feed.segment.Backfill;
 import io.callswitch.protocol.ErrorCode;
 import io.callswitch.protocol.Problem;
 import io.callswitch.protocol.Result;
@@ -219,6 +220,8 @@ public final class StreamOpener {
                     ErrorCode.CURSOR_EXPIRED,
                     "The offset %d has expired: the retained events start after offset %d."
                             .formatted(afterOffset, bounds.floorOffset())));
+        } else if (afterOffset < bounds.backfillEndOffset()) {
+            refuseStream(Backfill.describeAbsence(bounds.backfillEndOffset()));
         }
         return !stream.isClosed();
     }

@@ -11,6 +11,8 @@ import io.callswitch.protocol.proto.Event;
 import io.callswitch.protocol.proto.EventType;
 import io.callswitch.protocol.wire.Wire;
 import io.callswitch.protocol.wire.WireMessage;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.List;
 
@@ -18,9 +20,12 @@ import java.util.List;
 public final class EventHeader {
     private static final long HASH_MULTIPLIER = 0x9E3779B97F4A7C15L;
 
+    private static final byte TIME_TAG = Event.TIME_MICROS_FIELD_NUMBER << 3 | WireFormat.WIRETYPE_FIXED64;
+
     private final byte[] array;
     private final int start;
     private final int end;
+    private final int headerEnd;
     private int callIdStart;
     private int callIdEnd;
     private long sequence;
@@ -45,6 +50,7 @@ public final class EventHeader {
             }
             position = nextPosition;
         }
+        headerEnd = position;
         if (position > end) {
             throw new IllegalStateException("An event of " + (end - start) + " bytes is malformed");
         }
@@ -95,6 +101,14 @@ public final class EventHeader {
 
     public long getSequence() {
         return sequence;
+    }
+
+    /** An owner writes the time right after the type, so this seldom reads any other field. */
+    public long readTimeMicros() {
+        return headerEnd + Long.BYTES < end && array[headerEnd] == TIME_TAG
+                ? ByteBuffer.wrap(array).order(ByteOrder.LITTLE_ENDIAN).getLong(headerEnd + 1)
+                : new WireMessage(array, start, end, Event.TIME_MICROS_FIELD_NUMBER)
+                        .getLong(Event.TIME_MICROS_FIELD_NUMBER);
     }
 
     /** Returns the call's sequence after the event, or 0 if the event closes the call. */

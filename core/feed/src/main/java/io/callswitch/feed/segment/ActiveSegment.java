@@ -161,6 +161,7 @@ final class ActiveSegment implements Segment {
     SealedSegment seal() {
         var summary = SegmentSummary.newBuilder()
                 .setLastOffset(lastOffset)
+                .setIndexesRelatedCalls(true)
                 .addAllBlockFirstOffsets(blockFirstOffsets)
                 .addAllBlockPositions(blockPositions);
         long[] entries = callIndex.copySortedEntries();
@@ -236,6 +237,11 @@ final class ActiveSegment implements Segment {
     }
 
     @Override
+    public boolean indexesRelatedCalls() {
+        return true;
+    }
+
+    @Override
     public LineageState readLineage() {
         return lineage.captureEdges();
     }
@@ -256,10 +262,11 @@ final class ActiveSegment implements Segment {
     }
 
     private void indexEvents(EventBatch events) {
-        lineage.recordTime(events.findMaxTimeMicros());
+
         int blockNumber = blockPositions.size() - 1;
         for (int index = 0; index < events.getEventCount(); index++) {
             EventHeader event = events.readHeader(index);
+            lineage.recordTime(event.readTimeMicros());
             lastOffset++;
             List<WireRelatedCall> sources = event.isJoin() || event.isSplit() ? lineage.applyEdge(event) : List.of();
             if (event.isEnd()) {
@@ -268,6 +275,12 @@ final class ActiveSegment implements Segment {
                 lineage.applyHangup(event);
             }
             callIndex.addCall(event.getCallIdHash(), blockNumber);
+            if (event.isSplit()) {
+                event.readTargets()
+                        .forEach(target -> callIndex.addCall(EventHeader.hashCallId(target.getCallId()), blockNumber));
+            } else if (event.isCorrection()) {
+                callIndex.addCall(EventHeader.hashCallId(event.readSourceCallId()), blockNumber);
+            }
             if (event.getLiveSequence() == 0) {
                 addClosedCall(event.getCallKey());
             } else if (event.isJoin()) {

@@ -7,22 +7,55 @@ import io.callswitch.feed.codec.WireRelatedCall;
 import io.callswitch.protocol.ErrorCode;
 import io.callswitch.protocol.ProblemException;
 import io.callswitch.runtime.Messages;
+import it.unimi.dsi.fastutil.ints.IntSortedSet;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 
 /** Finds the events of one call through the segments' indexes. */
 public final class CallEventSearch {
+    private final SegmentLog log;
     private final List<Segment> segments;
     private final long afterOffset;
 
     /** Creates queries that see only the offsets above {@code afterOffset}. */
     public CallEventSearch(SegmentLog log, long afterOffset) {
+        this.log = log;
         segments = log.getSegmentsAfter(afterOffset);
         this.afterOffset = afterOffset;
     }
 
+    /** Returns the highest offset through which no event can match a filter that follows {@code callIds}, by the indexes alone. */
+    public long findUnrelatedOffset(Set<String> callIds) {
+        log.getBackfill().requireEventsAfter(afterOffset);
+        if (afterOffset < log.getFirstOffset() - 1) {
+            return afterOffset;
+        }
+        for (Segment segment : segments) {
+            long startOffset = Math.max(afterOffset, segment.getFirstOffset() - 1);
+            if (!segment.indexesRelatedCalls()) {
+                return startOffset;
+            }
+            List<Long> firstOffsets = segment.getBlockFirstOffsets();
+            IntSortedSet blockNumbers =
+                    segment.findBlocks(callIds, Segment.findFloorIndex(firstOffsets, startOffset + 1));
+            if (!blockNumbers.isEmpty()) {
+                return Math.max(startOffset, firstOffsets.get(blockNumbers.firstInt()) - 1);
+            }
+        }
+        return Math.max(afterOffset, log.getLastOffset());
+    }
+
     public JournalPage readJournal(String callId, long afterSequence, int maxEvents) {
+        JournalPage page = searchJournal(callId, afterSequence, maxEvents);
+        if (page.truncated()) {
+            log.getBackfill().requireEventsAfter(afterOffset);
+        }
+        return page;
+    }
+
+    private JournalPage searchJournal(String callId, long afterSequence, int maxEvents) {
         List<JournalPage.Entry> entries = new ArrayList<>();
         byte[] encodedCallId = callId.getBytes(StandardCharsets.UTF_8);
         List<String> successors = List.of();
@@ -64,6 +97,7 @@ public final class CallEventSearch {
             }
         }
         if (!found) {
+            log.getBackfill().requireEventsAfter(afterOffset);
             throw new ProblemException(ErrorCode.CALL_NOT_FOUND, "The feed retains no event of call '" + callId + "'");
         }
         return new JournalPage(List.copyOf(entries), false, lastSequence - afterSequence > entries.size(), successors);

@@ -50,6 +50,7 @@ public final class OffsetSearch {
     public Optional<LongList> runStep(SegmentLog log) {
         long readOffset =
                 unreadBlocks.isEmpty() ? searchedOffset : unreadBlocks.element().afterOffset();
+        log.getBackfill().requireEventsAfter(readOffset);
         if (readOffset < log.getFirstOffset() - 1) {
             // Retention has deleted unread events since the previous step. They may have held any later sequence.
             lastSequences.clear();

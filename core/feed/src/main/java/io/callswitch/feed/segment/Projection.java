@@ -18,7 +18,8 @@ import org.jspecify.annotations.Nullable;
  * #finishStep}. Several threads may share each of the first two. Otherwise, one thread at a time uses this.
  */
 public final class Projection {
-    public static final int PARTITION_COUNT = 4;
+    /** A replay on that many threads leaves one of a gateway's four recommended cores to delivery. */
+    public static final int PARTITION_COUNT = 3;
 
     private EncodedCalls calls = new EncodedCalls();
     private long offset;

@@ -95,7 +95,7 @@ public final class ReplayPlanner {
     public Replay planReplay(@Nullable Position current, long lastOffset) {
         long checkpointOffset = checkpoints.findFloor(lastOffset + 1);
         if (checkpointOffset < run.getFirstOffset()) {
-            throw discardFirstCheckpoint();
+            throw discardCheckpointAt(run.getFirstOffset());
         }
         long version = run.getVersion();
         long currentOffset = current != null && current.logVersion() == version ? current.offset() : -1;
@@ -134,13 +134,20 @@ public final class ReplayPlanner {
         }
     }
 
-    /** Returns all that another replica needs to continue from the start of the oldest segment. */
-    public Checkpoint readFirstCheckpoint() {
-        long firstOffset = run.getFirstOffset();
+    /** Returns the highest offset up to {@code maxOffset} that begins a segment and has a checkpoint, or else that of the oldest segment. */
+    public long findLatestCheckpoint(long maxOffset) {
+        long offset = checkpoints.findFloor(Math.min(maxOffset, run.getLastOffset() + 1));
+        return offset > run.getFirstOffset() && run.findSegment(offset).getFirstOffset() == offset
+                ? offset
+                : run.getFirstOffset();
+    }
+
+    /** Returns all that another replica needs to continue from {@code firstOffset}, a result of {@link #findLatestCheckpoint}. */
+    public Checkpoint readCheckpoint(long firstOffset) {
         ByteString calls =
                 checkpoints.findFloor(firstOffset) == firstOffset ? checkpoints.readVerified(firstOffset) : null;
         if (calls == null) {
-            throw discardFirstCheckpoint();
+            throw discardCheckpointAt(firstOffset);
         }
         return directory.readRecord(firstOffset, 0).decodeContent().getCheckpoint().toBuilder()
                 .setLiveCalls(calls)
@@ -166,8 +173,8 @@ public final class ReplayPlanner {
         return parts;
     }
 
-    private ProblemException discardFirstCheckpoint() {
-        discardCheckpoint(new CorruptSegmentException(run.getFirstOffset(), 0));
+    private ProblemException discardCheckpointAt(long offset) {
+        discardCheckpoint(new CorruptSegmentException(offset, 0));
         return new ProblemException(
                 ErrorCode.UNAVAILABLE, "The event store found a corrupt checkpoint and is copying it again");
     }

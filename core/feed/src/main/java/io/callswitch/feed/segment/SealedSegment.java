@@ -97,6 +97,11 @@ final class SealedSegment implements Segment {
     }
 
     @Override
+    public boolean indexesRelatedCalls() {
+        return summary.getIndexesRelatedCalls();
+    }
+
+    @Override
     public LineageState readLineage() {
         LineageState stored = readRecord(summary.getLineagePosition()).getLineage();
         return stored.hasSegmentEdges()

@@ -30,6 +30,9 @@ sealed interface Segment permits ActiveSegment, SealedSegment {
      */
     IntSortedSet findBlocks(Collection<String> callIds, int firstBlockNumber);
 
+    /** Returns whether {@link #findBlocks} also finds the split that creates a call, and the corrections of its bills. */
+    boolean indexesRelatedCalls();
+
     /** Returns this segment's joins and splits, after the earlier ones that lead to a call that is live at its start. */
     LineageState readLineage();
 

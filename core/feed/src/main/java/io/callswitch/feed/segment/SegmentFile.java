@@ -196,6 +196,14 @@ final class SegmentFile implements AutoCloseable {
             return Messages.parseMessage(SegmentRecord.parser(), encoded.toByteString());
         }
 
+        /** Returns the first offset of a block, or 0 for any other record. */
+        long findBlockOffset() {
+            return encoded.hasField(SegmentRecord.BLOCK_FIELD_NUMBER)
+                    ? encoded.getMessage(SegmentRecord.BLOCK_FIELD_NUMBER, EventBlock.RUNS_FIELD_NUMBER)
+                            .getLong(EventBlock.FIRST_OFFSET_FIELD_NUMBER)
+                    : 0;
+        }
+
         EventBatch toBatch() {
             WireMessage block = encoded.getMessage(SegmentRecord.BLOCK_FIELD_NUMBER, EventBlock.RUNS_FIELD_NUMBER);
             long firstOffset = block.getLong(EventBlock.FIRST_OFFSET_FIELD_NUMBER);

@@ -30,6 +30,7 @@ public final class SegmentLog {
     private final SegmentRun run;
     private final ReplayPlanner planner;
     private final ExpiredTimes expiredTimes;
+    private final Backfill backfill;
     private final FeedSettings settings;
     private long maxStoredBytes = Long.MAX_VALUE;
 
@@ -37,10 +38,21 @@ public final class SegmentLog {
     private long skippedOffset;
 
     public SegmentLog(Disk disk, FeedSettings settings, boolean servesSnapshots) {
-        directory = new SegmentDirectory(disk);
+        this(new SegmentDirectory(disk), new CallCheckpoints(disk), settings, servesSnapshots, Long.MAX_VALUE);
+    }
+
+    /** Creates the log of the events before {@code limitOffset}. */
+    SegmentLog(
+            SegmentDirectory directory,
+            CallCheckpoints checkpoints,
+            FeedSettings settings,
+            boolean servesSnapshots,
+            long limitOffset) {
+        this.directory = directory;
         transfer = new SegmentTransfer(directory);
-        checkpoints = new CallCheckpoints(disk);
-        run = new SegmentRun(directory, checkpoints, settings);
+        this.checkpoints = checkpoints;
+        run = new SegmentRun(directory, checkpoints, settings, limitOffset);
+        backfill = new Backfill(directory, checkpoints, this, settings);
         planner = new ReplayPlanner(run, directory, checkpoints, settings, servesSnapshots);
         expiredTimes = new ExpiredTimes(this, run, directory);
         this.settings = settings;
@@ -87,7 +99,8 @@ public final class SegmentLog {
                 getRequiredFloorOffset(),
                 run.getDeletedOffset(),
                 run.getDamageCount(),
-                planner.findDueOffset() > 0);
+                planner.findDueOffset() > 0,
+                backfill.findCopiedOffset());
     }
 
     private long getRequiredFloorOffset() {
@@ -96,7 +109,7 @@ public final class SegmentLog {
 
     /** Marks the events before the run as missing, so that they are copied, if any of them is above {@code floorOffset}. */
     public void requireEventsAfter(long floorOffset) {
-        if (getRequiredFloorOffset() > floorOffset) {
+        if (getRequiredFloorOffset() > floorOffset && !backfill.lacksEventsAfter(floorOffset)) {
             LOGGER.warn("No segment file holds the retained offsets {} to {}", floorOffset + 1, getFirstOffset() - 1);
             run.detachAllSegments();
         }
@@ -108,7 +121,8 @@ public final class SegmentLog {
         long blockBytes = 0;
         long lastOffset = getLastOffset();
         for (EventBatch batch : batches) {
-            while (batch.getFirstOffset() <= lastOffset + 1 && lastOffset < batch.getLastOffset()) {
+            while (batch.getFirstOffset() <= lastOffset + 1
+                    && lastOffset < Math.min(batch.getLastOffset(), run.getLimitOffset() - 1)) {
                 EventBatch rest = batch.sliceAfter(lastOffset).sliceThrough(run.getDetachedOffset() - 1);
                 // Events that are already compressed get a block of their own, after that of any earlier parts.
                 boolean ownBlock = rest.getCompressedBlock() != null && rest.countBytes() >= settings.blockBytes() / 2;
@@ -141,6 +155,7 @@ public final class SegmentLog {
 
     /** Reads at least one event of ({@code afterOffset}, {@code lastOffset}], and whole blocks up to {@code maxBytes}. */
     public EventBatch readEvents(long afterOffset, long lastOffset, int maxBytes) {
+        backfill.requireEventsAfter(afterOffset);
         List<EventBatch> parts = new ArrayList<>();
         long readOffset = afterOffset;
         long readBytes = 0;
@@ -156,15 +171,37 @@ public final class SegmentLog {
         return EventBatch.concatenateBatches(afterOffset + 1, parts);
     }
 
+    /** Opens the blocks of one segment that hold the next events of ({@code afterOffset}, {@code lastOffset}], for other threads to read. */
+    public BlockRead planRead(long afterOffset, long lastOffset, int maxBytes) {
+        backfill.requireEventsAfter(afterOffset);
+        Segment segment = run.findSegment(afterOffset + 1);
+        return new BlockRead(
+                segment,
+                directory.openSegment(segment.getFirstOffset()),
+                run.getVersion(),
+                afterOffset,
+                lastOffset,
+                maxBytes);
+    }
+
+    /** Handles the damage that {@code read} has met, unless the segments have changed since its plan. */
+    public void handleDamage(BlockRead read, CorruptSegmentException damage) {
+        if (read.getLogVersion() == run.getVersion()) {
+            cutAtDamage(damage);
+        }
+    }
+
     public Descendants findDescendants(Filter filter, long afterOffset) {
         if (filter.getCallIdsCount() == 0 && filter.getInteractionIdsCount() == 0) {
             return new Descendants(Set.of(), Set.of());
         }
+        backfill.requireEventsAfter(afterOffset);
         return Lineage.findDescendants(run.findSegment(afterOffset + 1).readLineage(), filter);
     }
 
     /** Returns the lineage of the segment that holds, or will hold, the event after {@code afterOffset}. */
     public SegmentLineage readLineage(long afterOffset) {
+        backfill.requireEventsAfter(afterOffset);
         Segment segment = run.findSegment(afterOffset + 1);
         return SegmentLineage.newBuilder()
                 .setLineage(segment.readLineage())
@@ -174,7 +211,24 @@ public final class SegmentLog {
 
     /** Runs one step of the search for the highest time through {@code floorOffset}, and returns the result after the last. */
     public Optional<ExpiredTime> scanExpiredTimes(long floorOffset) {
+        backfill.requireEventsAfter(floorOffset);
         return expiredTimes.runStep(floorOffset);
+    }
+
+    public Backfill getBackfill() {
+        return backfill;
+    }
+
+    SegmentRun getRun() {
+        return run;
+    }
+
+    long getSkippedOffset() {
+        return skippedOffset;
+    }
+
+    void recordSkip(long lastOffset) {
+        skippedOffset = lastOffset;
     }
 
     public ReplayPlanner getPlanner() {
@@ -206,6 +260,7 @@ public final class SegmentLog {
 
     /** Expires the events through {@code offset}. A segment is deleted once a checkpoint at or after its end has expired too. */
     public void removeThrough(long offset) {
+        backfill.discardIfExpired(offset);
         run.setFloorOffset(offset);
         // Without this, the expired events of an idle feed would stay in the active segment indefinitely.
         if (Math.min(offset, getLastOffset()) >= run.getActive().getFirstOffset()) {
@@ -307,6 +362,7 @@ public final class SegmentLog {
      * @param sizeFloorOffset the last offset that must expire for the run to fit the size cap
      * @param requiredFloorOffset the lowest retention floor that explains the absence of the events before the run
      * @param deletedOffset the offset before the run if retention has deleted the events through it, and otherwise 0
+     * @param backfilledOffset the last offset that a running {@link Backfill} has copied, or -1
      */
     public record Status(
             long lastOffset,
@@ -319,5 +375,6 @@ public final class SegmentLog {
             long requiredFloorOffset,
             long deletedOffset,
             long damageCount,
-            boolean checkpointDue) {}
+            boolean checkpointDue,
+            long backfilledOffset) {}
 }

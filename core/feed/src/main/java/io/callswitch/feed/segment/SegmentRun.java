@@ -22,6 +22,9 @@ final class SegmentRun {
     private final SegmentDirectory directory;
     private final CallCheckpoints checkpoints;
     private final FeedSettings settings;
+    /** The run neither reads nor writes a segment from this offset on. */
+    private final long limitOffset;
+
     private final TreeMap<Long, SealedSegment> sealedByFirstOffset = new TreeMap<>();
     private @Nullable ActiveSegment active;
 
@@ -34,7 +37,8 @@ final class SegmentRun {
     private long deletedOffset;
     private long version;
 
-    SegmentRun(SegmentDirectory directory, CallCheckpoints checkpoints, FeedSettings settings) {
+    SegmentRun(SegmentDirectory directory, CallCheckpoints checkpoints, FeedSettings settings, long limitOffset) {
+        this.limitOffset = limitOffset;
         this.directory = directory;
         this.checkpoints = checkpoints;
         this.settings = settings;
@@ -50,7 +54,11 @@ final class SegmentRun {
     }
 
     long getDetachedOffset() {
-        return detachedOffset;
+        return Math.min(detachedOffset, limitOffset);
+    }
+
+    long getLimitOffset() {
+        return limitOffset;
     }
 
     long getDamageCount() {
@@ -132,7 +140,9 @@ final class SegmentRun {
 
     void appendBlock(List<EventBatch> parts) {
         getActive().appendBlock(parts);
-        if (getLastOffset() + 1 == detachedOffset) {
+        if (getLastOffset() + 1 == limitOffset) {
+            addSealed(getActive().seal());
+        } else if (getLastOffset() + 1 == detachedOffset) {
             getActive().seal();
             active = recover(Long.MAX_VALUE);
         } else if (getActive().isFull(settings.segmentBytes())) {
@@ -172,6 +182,24 @@ final class SegmentRun {
         active = recover(Long.MAX_VALUE);
     }
 
+    /** Continues an empty run at {@code firstOffset}. Its empty segment stays on the disk, so a recovery finds the gap. */
+    void skipTo(long firstOffset, Lineage lineage) {
+        getActive().syncAndClose();
+        version++;
+        active = ActiveSegment.create(directory, firstOffset, lineage);
+    }
+
+    /** Takes the segments of {@code earlier}, which has reached its limit, the start of this run. */
+    void prependRun(SegmentRun earlier) {
+        earlier.sealedByFirstOffset.values().forEach(this::addSealed);
+    }
+
+    /** Loads the run again from the oldest segment of the directory. */
+    void reloadSegments() {
+        getActive().syncAndClose();
+        active = recover(Long.MAX_VALUE);
+    }
+
     void cutAtDamage(CorruptSegmentException damage) {
         getActive().syncAndClose();
         active = recover(damage.getFirstOffset());
@@ -201,7 +229,9 @@ final class SegmentRun {
         version++;
         sealedByFirstOffset.clear();
         sealedBytes = 0;
-        List<Long> firstOffsets = directory.listSegments();
+        List<Long> firstOffsets = directory.listSegments().stream()
+                .filter(offset -> offset < limitOffset)
+                .toList();
         deletedOffset = !firstOffsets.isEmpty() && directory.wasDeletedBefore(firstOffsets.getFirst())
                 ? firstOffsets.getFirst() - 1
                 : 0;

@@ -23,8 +23,13 @@ final class CopySource {
 
     CopyReply createReply(SegmentLog log, CopyRequest request) {
         var reply = CopyReply.newBuilder().setRequestId(request.getRequestId());
-        if (request.getAfterOffset() + 1 < log.getFirstOffset()) {
-            reply.setCheckpointChunk(readCheckpointChunk(log, request.getCheckpointPosition()));
+        if (log.getBackfill().lacksEventsAfter(request.getAfterOffset())) {
+            // The first checkpoint would tell the requester that the absent events have expired.
+            return reply.build();
+        }
+        long startOffset = log.getPlanner().findLatestCheckpoint(request.getMaxCheckpointOffset());
+        if (request.getAfterOffset() + 1 < startOffset) {
+            reply.setCheckpointChunk(readCheckpointChunk(log, startOffset, request.getCheckpointPosition()));
         } else if (request.getAfterOffset() < log.getLastOffset()) {
             CopyReply.SegmentChunk chunk = request.hasChunkIndex()
                     ? log.readSegmentChunk(request.getAfterOffset() + 1, request.getChunkIndex(), chunkBytes)
@@ -50,10 +55,10 @@ final class CopySource {
                 .build();
     }
 
-    private CopyReply.CheckpointChunk readCheckpointChunk(SegmentLog log, int position) {
-        if (checkpoint.isEmpty() || checkpointOffset != log.getFirstOffset()) {
-            checkpoint = log.getPlanner().readFirstCheckpoint().toByteString();
-            checkpointOffset = log.getFirstOffset();
+    private CopyReply.CheckpointChunk readCheckpointChunk(SegmentLog log, long firstOffset, int position) {
+        if (checkpoint.isEmpty() || checkpointOffset != firstOffset) {
+            checkpoint = log.getPlanner().readCheckpoint(firstOffset).toByteString();
+            checkpointOffset = firstOffset;
         }
         int start = Math.min(position, checkpoint.size());
         int end = Math.min(start + chunkBytes, checkpoint.size());
@@ -61,6 +66,7 @@ final class CopySource {
                 .setFirstOffset(checkpointOffset)
                 .setContent(checkpoint.substring(start, end))
                 .setLast(end == checkpoint.size())
+                .setHasEarlierEvents(firstOffset > log.getFirstOffset())
                 .build();
         if (chunk.getLast()) {
             checkpoint = ByteString.EMPTY;

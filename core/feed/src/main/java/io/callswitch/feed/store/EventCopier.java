@@ -33,6 +33,7 @@ public final class EventCopier {
     private final BooleanSupplier knowsAllPeers;
     private final Predicate<String> isReachable;
     private final Predicate<String> isLeader;
+    private final BooleanSupplier isLearner;
     private final CopyWindow window;
 
     /** The peers whose latest reply says that they miss the event after {@code gapOffset} too. */
@@ -40,6 +41,7 @@ public final class EventCopier {
 
     private long gapOffset = -1;
     private boolean busy;
+
     private final int firstSourceNumber;
     private int sourceChangeCount;
     private ByteString checkpoint = ByteString.EMPTY;
@@ -51,8 +53,9 @@ public final class EventCopier {
     private long copiedEventCount;
     private long copiedCheckpointCount;
     private long abandonedGapCount;
+    private long backfillCount;
 
-    /** Creates the copier. {@code peerIds} returns the other nodes that may hold events: all of them if {@code knowsAllPeers}. */
+    /** Creates the copier. {@code peerIds} returns the other nodes that may hold events: all of them if {@code knowsAllPeers}. Only while {@code isLearner} may a backfill start. */
     public EventCopier(
             Environment environment,
             EventStore store,
@@ -60,6 +63,7 @@ public final class EventCopier {
             BooleanSupplier knowsAllPeers,
             Predicate<String> isReachable,
             Predicate<String> isLeader,
+            BooleanSupplier isLearner,
             BiConsumer<String, FeedMessage> sendMessage) {
         scheduler = environment.scheduler();
         this.store = store;
@@ -67,6 +71,7 @@ public final class EventCopier {
         this.knowsAllPeers = knowsAllPeers;
         this.isReachable = isReachable;
         this.isLeader = isLeader;
+        this.isLearner = isLearner;
         window = new CopyWindow(scheduler, isReachable, sendMessage, this::changeSource);
         firstSourceNumber = scheduler.getRandom().nextInt();
         var metrics = environment.metrics();
@@ -77,16 +82,18 @@ public final class EventCopier {
                 "Checkpoints copied from another replica's store.",
                 () -> copiedCheckpointCount);
         metrics.registerCounter(
+                "feed_backfills", "Times that an empty replica began at a recent checkpoint.", () -> backfillCount);
+        metrics.registerCounter(
                 "feed_abandoned_gaps", "Ranges of events that were lost on every replica.", () -> abandonedGapCount);
     }
 
     /** Requests the next chunk, unless the store has no gap or no space, or a chunk is in progress. */
     public void copyMissingEvents() {
-        if (busy || !store.hasGap() || store.isDiskExhausted()) {
+        if (busy || !store.hasEventsToCopy() || store.isDiskExhausted()) {
             return;
         }
-        if (gapOffset != store.getContiguousOffset()) {
-            gapOffset = store.getContiguousOffset();
+        if (gapOffset != store.getCopyOffset()) {
+            gapOffset = store.getCopyOffset();
             peersWithSameGap.clear();
         }
         List<String> peers = peerIds.get();
@@ -137,7 +144,7 @@ public final class EventCopier {
                 request.getAfterOffset() + 1, eventCount, events.getBlock().toByteArray());
         copiedEventCount += eventCount;
         // A short reply leaves a hole before the next one.
-        if (events.getRemainingEventCount() == 0 || eventCount < request.getEventCount() || !store.hasGap()) {
+        if (events.getRemainingEventCount() == 0 || eventCount < request.getEventCount() || !store.hasEventsToCopy()) {
             window.cancelRequests();
         } else if (request.getEventCount() == 0) {
             window.planRequests(
@@ -147,7 +154,8 @@ public final class EventCopier {
                             .setEventCount(eventCount));
         }
         store.update(
-                log -> log.appendEvents(List.of(batch)),
+                log -> log.getBackfill()
+                        .addCopy(request.getAfterOffset(), target -> target.appendEvents(List.of(batch))),
                 window.isFinished() ? this::finishTransfer : window.reserveSlot());
     }
 
@@ -160,8 +168,17 @@ public final class EventCopier {
         ByteString received = checkpoint.concat(chunk.getContent());
         if (chunk.getLast()) {
             copiedCheckpointCount++;
+            backfillCount += chunk.getHasEarlierEvents() ? 1 : 0;
+            long afterOffset = gapOffset;
             store.update(
-                    log -> log.installCheckpoint(Messages.parseMessage(Checkpoint.parser(), received)),
+                    log -> {
+                        Checkpoint parsed = Messages.parseMessage(Checkpoint.parser(), received);
+                        if (chunk.getHasEarlierEvents()) {
+                            log.getBackfill().startAt(parsed);
+                        } else {
+                            log.getBackfill().installOldestCheckpoint(afterOffset, parsed);
+                        }
+                    },
                     this::finishTransfer);
         } else {
             checkpoint = received;
@@ -181,7 +198,7 @@ public final class EventCopier {
         }
         long firstOffset = gapOffset + 1;
         store.update(
-                log -> log.addSegmentChunk(firstOffset, chunk),
+                log -> log.getBackfill().addCopy(firstOffset - 1, target -> target.addSegmentChunk(firstOffset, chunk)),
                 chunk.getLast() ? this::finishSegment : window.reserveSlot());
     }
 
@@ -190,6 +207,10 @@ public final class EventCopier {
         var request = CopyRequest.newBuilder().setAfterOffset(gapOffset).setCheckpointPosition(checkpoint.size());
         if (gapOffset != rejectedSegmentGapOffset) {
             request.setChunkIndex(0);
+        }
+        // A store that has refused to start a backfill, or has had one, would refuse the next too.
+        if (backfillCount == 0 && isLearner.getAsBoolean()) {
+            request.setMaxCheckpointOffset(store.getMaxStartOffset());
         }
         window.startTransfer(sourceId, request);
     }
@@ -203,8 +224,8 @@ public final class EventCopier {
     }
 
     private void finishSegment() {
-        copiedEventCount += Math.max(0, store.getContiguousOffset() - gapOffset);
-        rejectedSegmentGapOffset = store.getContiguousOffset() == gapOffset ? gapOffset : -1;
+        copiedEventCount += Math.max(0, store.getCopyOffset() - gapOffset);
+        rejectedSegmentGapOffset = store.getCopyOffset() == gapOffset ? gapOffset : -1;
         finishTransfer();
     }
 
@@ -212,7 +233,7 @@ public final class EventCopier {
         busy = false;
         peersWithSameGap.clear();
         checkpoint = ByteString.EMPTY;
-        if (!store.hasGap()) {
+        if (!store.hasEventsToCopy()) {
             sourceChangeCount = 0;
         }
     }

@@ -16,6 +16,7 @@ import io.callswitch.feed.segment.CorruptSegmentException;
 import io.callswitch.feed.segment.OffsetSearch;
 import io.callswitch.feed.segment.SegmentLog;
 import io.callswitch.protocol.ErrorCode;
+import io.callswitch.protocol.Problem;
 import io.callswitch.protocol.ProblemException;
 import io.callswitch.protocol.Result;
 import io.callswitch.runtime.DiskBudget;
@@ -25,6 +26,7 @@ import io.callswitch.runtime.Worker;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
@@ -42,6 +44,9 @@ public final class EventStore {
     /** Few written events stay cached: they would outlive young collections, and reading them again is cheap. */
     private static final int CACHE_TO_WRITTEN_RATIO = 32;
 
+    static final Problem DAMAGE_PROBLEM =
+            new Problem(ErrorCode.UNAVAILABLE, "The event store found a corrupt segment and is copying it again");
+
     private final FeedSettings settings;
     private final DiskBudget diskBudget;
     private final Scheduler scheduler;
@@ -50,12 +55,13 @@ public final class EventStore {
     private final Runnable statusListener;
     private final EventCache cache = new EventCache();
     private final LiveCallsReader liveCalls;
+    private final BlockReaders readers;
 
     // Only tasks on the worker use these two.
     private final SegmentLog segments;
     private final CopySource copySource;
 
-    private SegmentLog.Status status = new SegmentLog.Status(0, 0, 0, 0, 0, 0, 0, 0, 0, false);
+    private SegmentLog.Status status = new SegmentLog.Status(0, 0, 0, 0, 0, 0, 0, 0, 0, false, -1);
     private boolean opened;
     private long endOffset;
     private long floorOffset;
@@ -88,13 +94,15 @@ public final class EventStore {
         segments = new SegmentLog(environment.disk(), settings, servesSnapshots);
         copySource = new CopySource(settings.blockBytes());
         liveCalls = new LiveCallsReader(environment, this, servesSnapshots);
+        readers = new BlockReaders(scheduler, this, settings);
         var metrics = environment.metrics();
         metrics.registerGauge("feed_stored_bytes", "The size of the segments.", () -> status.storedBytes());
         metrics.registerGauge("feed_max_stored_bytes", "The size cap on the segments.", () -> status.maxStoredBytes());
         metrics.registerGauge(
                 "feed_missing_events",
-                "Applied offsets after the first event that this replica has to copy.",
-                () -> Math.max(0, endOffset - contiguousOffset));
+                "Applied offsets after the first event that this replica has to copy, and older ones that it backfills.",
+                () -> Math.max(0, endOffset - contiguousOffset)
+                        + (isBackfilling() ? getBackfillEndOffset() - status.backfilledOffset() : 0));
         metrics.registerCounter(
                 "feed_damaged_segments",
                 "Segments that were cut at a torn or corrupt record.",
@@ -128,6 +136,16 @@ public final class EventStore {
     /** Returns whether the oldest segment starts above the floor: a file is lost, or the log's replay has not reached the floor yet. */
     public boolean lacksOldestEvents() {
         return status.requiredFloorOffset() > floorOffset;
+    }
+
+    /** Returns whether the store serves its later events while it copies the oldest ones. */
+    public boolean isBackfilling() {
+        return status.backfilledOffset() >= 0;
+    }
+
+    /** Returns the last offset that a running backfill has to copy, or 0. */
+    public long getBackfillEndOffset() {
+        return isBackfilling() ? status.lastOffset() - status.eventCount() : 0;
     }
 
     /** Returns the last offset that this replica has expired or lacks, whether or not that floor is committed. */
@@ -242,18 +260,35 @@ public final class EventStore {
     }
 
     public void readEvents(long afterOffset, int maxBytes, Consumer<Result<EventBatch>> callback) {
-        if (afterOffset < floorOffset) {
-            callback.accept(new Result.Failure<>(SegmentLog.describeExpiry(afterOffset, floorOffset)));
-            return;
-        }
-        EventBatch cached = cache.readEvents(afterOffset, maxBytes);
-        if (afterOffset >= endOffset || !cached.getEvents().isEmpty()) {
-            callback.accept(Result.of(cached));
-            return;
-        }
         // After a restart the segments can be ahead of the applied log.
         long lastOffset = endOffset;
-        read(log -> log.readEvents(afterOffset, lastOffset, maxBytes), callback);
+        if (!tryReadFromMemory(afterOffset, maxBytes, callback)) {
+            read(log -> log.readEvents(afterOffset, lastOffset, maxBytes), callback);
+        }
+    }
+
+    public void readBatches(long afterOffset, int maxBytes, Consumer<Result<List<EventBatch>>> callback) {
+        if (!tryReadFromMemory(afterOffset, maxBytes, result -> callback.accept(result.map(List::of)))) {
+            readers.readBlocks(afterOffset, endOffset, maxBytes, callback);
+        }
+    }
+
+    private boolean tryReadFromMemory(long afterOffset, int maxBytes, Consumer<Result<EventBatch>> callback) {
+        if (afterOffset < floorOffset) {
+            callback.accept(new Result.Failure<>(SegmentLog.describeExpiry(afterOffset, floorOffset)));
+            return true;
+        }
+        EventBatch cached = cache.readEvents(afterOffset, maxBytes);
+        if (afterOffset < endOffset && cached.getEvents().isEmpty()) {
+            return false;
+        }
+        callback.accept(Result.of(cached));
+        return true;
+    }
+
+    public void findUnrelatedOffset(Set<String> callIds, long afterOffset, Consumer<Result<Long>> callback) {
+        long lastOffset = endOffset;
+        read(log -> Math.min(lastOffset, new CallEventSearch(log, afterOffset).findUnrelatedOffset(callIds)), callback);
     }
 
     public void readJournal(String callId, long afterSequence, int maxEvents, Consumer<Result<JournalPage>> callback) {
@@ -328,14 +363,26 @@ public final class EventStore {
         return status.lastOffset();
     }
 
-    long getContiguousOffset() {
-        return contiguousOffset;
+    /** Returns the offset after which events have to be copied next. A gap precedes a backfill. */
+    long getCopyOffset() {
+        return isBackfilling() && !hasGap() ? status.backfilledOffset() : contiguousOffset;
+    }
+
+    boolean hasEventsToCopy() {
+        return hasGap() || (opened && isBackfilling());
+    }
+
+    /** Returns the highest offset at which an empty store can begin, or 0 if it is not empty. */
+    long getMaxStartOffset() {
+        return contiguousOffset == 0 ? endOffset + 1 : 0;
     }
 
     /** Expires the events of the first gap, and all earlier ones. */
     void abandonGap(Runnable callback) {
         long lastLostOffset = cache.findGapEnd(contiguousOffset, endOffset);
-        update(log -> log.abandonThrough(lastLostOffset), callback);
+        update(
+                isBackfilling() ? log -> log.getBackfill().cancel() : log -> log.abandonThrough(lastLostOffset),
+                callback);
     }
 
     void update(Consumer<SegmentLog> change, Runnable callback) {
@@ -412,8 +459,7 @@ public final class EventStore {
             result = new Result.Failure<>(exception.getProblem());
         } catch (CorruptSegmentException exception) {
             segments.cutAtDamage(exception);
-            result = Result.ofError(
-                    ErrorCode.UNAVAILABLE, "The event store found a corrupt segment and is copying it again");
+            result = new Result.Failure<>(DAMAGE_PROBLEM);
         }
         return new Outcome<>(result, segments.getStatus());
     }

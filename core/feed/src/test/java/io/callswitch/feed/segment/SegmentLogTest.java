@@ -54,6 +54,38 @@ class SegmentLogTest {
     }
 
     @Test
+    void skipsToTheBlockOfACallsSplitEventJoinAndCorrection() {
+        script.runRandomActions(simulation.getRandom(), 100);
+        String sourceId = script.createCall(0);
+        List<Integer> relatedOffsets = new ArrayList<>();
+        Runnable recordAndSeparate = () -> {
+            relatedOffsets.add(script.getEvents().size());
+            IntStream.range(0, 100).forEach(_ -> script.endCall(script.createCall(1)));
+        };
+        int splitOffset = script.getEvents().size() + 1;
+        String callId = script.splitCall(sourceId).getFirst();
+        recordAndSeparate.run();
+        script.updateCall(callId);
+        recordAndSeparate.run();
+        script.joinCalls(script.createCall(1), callId);
+        recordAndSeparate.run();
+        script.correctBill(callId);
+        recordAndSeparate.run();
+        appendScript(openLog());
+        SegmentLog log = openLog();
+
+        assertThat(new CallEventSearch(log, 0).findUnrelatedOffset(Set.of(callId)))
+                .isBetween(splitOffset - 20L, splitOffset - 1L);
+        for (int index = 1; index < relatedOffsets.size(); index++) {
+            long offset = relatedOffsets.get(index);
+            assertThat(new CallEventSearch(log, relatedOffsets.get(index - 1) + 20).findUnrelatedOffset(Set.of(callId)))
+                    .isBetween(offset - 20, offset - 1);
+        }
+        assertThat(new CallEventSearch(log, relatedOffsets.getLast() + 20).findUnrelatedOffset(Set.of(callId)))
+                .isEqualTo(log.getLastOffset());
+    }
+
+    @Test
     void pagesThroughOneCallAcrossSegmentsAndNamesItsSuccessor() {
         String callId = script.createCall(0);
         for (int sequence = 2; sequence <= 200; sequence++) {
@@ -223,8 +255,7 @@ class SegmentLogTest {
             expectedIds.add(conferenceIds.get(move));
             assertThat(descendants.ofCallIds()).hasSameElementsAs(expectedIds);
         }
-        assertThat(log.getPlanner().readFirstCheckpoint().getLineage().getSerializedSize())
-                .isLessThan(600 * 48 + 100);
+        assertThat(readFirstCheckpoint(log).getLineage().getSerializedSize()).isLessThan(600 * 48 + 100);
     }
 
     @Test
@@ -247,7 +278,7 @@ class SegmentLogTest {
 
         script.endCall(targets.getLast());
         expireEvents(appendScript(openLog()), script.getEvents().size());
-        assertThat(openLog().getPlanner().readFirstCheckpoint().getLineage().getSerializedSize())
+        assertThat(readFirstCheckpoint(openLog()).getLineage().getSerializedSize())
                 .isZero();
     }
 
@@ -274,7 +305,7 @@ class SegmentLogTest {
             SegmentLog log = openLog();
             assertThat(log.getLastOffset()).isGreaterThanOrEqualTo(syncedOffset.get());
             assertThat(log.getFirstOffset()).isLessThanOrEqualTo((syncedOffset.get() + 20) / 3 + 1);
-            assertThat(log.getPlanner().readFirstCheckpoint().getFirstOffset()).isEqualTo(log.getFirstOffset());
+            assertThat(readFirstCheckpoint(log).getFirstOffset()).isEqualTo(log.getFirstOffset());
             assertHoldsScript(appendScript(log));
         }
     }
@@ -374,7 +405,7 @@ class SegmentLogTest {
                     operationCount,
                     () -> expireEvents(openLog(), script.getEvents().size()));
             SegmentLog log = openLog();
-            firstOffsets.add(log.getPlanner().readFirstCheckpoint().getFirstOffset());
+            firstOffsets.add(readFirstCheckpoint(log).getFirstOffset());
             assertHoldsScript(log);
             disk.restoreBackup(backup);
         }
@@ -486,7 +517,7 @@ class SegmentLogTest {
         script.runRandomActions(simulation.getRandom(), 300);
         SegmentLog log = appendScript(openLog());
         expireEvents(log, 400);
-        Checkpoint intact = log.getPlanner().readFirstCheckpoint();
+        Checkpoint intact = readFirstCheckpoint(log);
         disk.flipBit(listCheckpointFiles().getFirst(), 20, 1);
 
         assertThat(replayAll(log, new Projection())).isFalse();
@@ -600,5 +631,9 @@ class SegmentLogTest {
                 ? List.of()
                 : log.readEvents(log.getFirstOffset() - 1, Long.MAX_VALUE, Integer.MAX_VALUE)
                         .getEvents();
+    }
+
+    private static Checkpoint readFirstCheckpoint(SegmentLog log) {
+        return log.getPlanner().readCheckpoint(log.getFirstOffset());
     }
 }

@@ -170,7 +170,7 @@ final class Follower implements Role {
         return leaderless;
     }
 
-    private boolean hasAppliedBacklog() {
+    boolean hasAppliedBacklog() {
         return log.getAppliedIndex() >= catchUpIndex;
     }
 

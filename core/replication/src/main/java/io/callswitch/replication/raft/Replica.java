@@ -419,6 +419,17 @@ final class Replica implements ReplicatedLog {
     }
 
     @Override
+    public boolean hasAppliedBacklog() {
+        return isCaughtUp()
+                || (!node.health.isDiskStalled() && role instanceof Follower follower && follower.hasAppliedBacklog());
+    }
+
+    @Override
+    public boolean isVoter() {
+        return group.isVoter();
+    }
+
+    @Override
     public boolean isCaughtUp() {
         return !node.health.isDiskStalled() && role.isCaughtUp();
     }
