@@ -55,6 +55,7 @@ public final class DeliveryLoop {
             setActive(true);
         }
         streams.add(stream);
+        fanOut.addOpeningStreams(1);
         String application = request.source().application();
         context.limits().addStartingStreams(application, 1);
         context.metrics().openStreams.increment();

@@ -43,4 +43,18 @@ public record FeedSettings(
                 segmentsPerCheckpoint,
                 /* trailingLogMicros= */ 0);
     }
+
+    public FeedSettings withSegmentsPerCheckpoint(int segmentCount) {
+        return new FeedSettings(
+                segmentBytes,
+                blockBytes,
+                cacheBytes,
+                maxHoldbackBytes,
+                maxAckedOffsets,
+                operationTimeoutMicros,
+                leaderlessTimeoutMicros,
+                maxPlainBytesPerSecond,
+                segmentCount,
+                trailingLogMicros);
+    }
 }

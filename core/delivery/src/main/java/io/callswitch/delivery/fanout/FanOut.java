@@ -30,6 +30,11 @@ public final class FanOut {
     /** While the live group is behind, it gets this many times as much time as all the others. */
     private static final int LIVE_PRIORITY_RATIO = 4;
 
+    /** While this many streams are opening, more will follow, and a later scan serves them all. */
+    private static final int STORM_STREAM_COUNT = 16;
+    /** A storm's streams wait for each other only up to this part of the limit on starting streams, so that none is refused. */
+    private static final int STARTING_TO_WAITING_STREAMS_RATIO = 4;
+
     private static final int BUSY_STREAM_COUNT = 24;
     private static final long BUSY_DELAY_MICROS = 20_000;
     private static final long BUSY_DURATION_MICROS = 100_000;
@@ -47,6 +52,7 @@ public final class FanOut {
     /** Readers join between steps, because a step can make a stream ready. */
     private final Queue<Runnable> pendingJoins = new ArrayDeque<>();
 
+    private int openingStreamCount;
     private boolean hasStreams;
     private boolean running;
 
@@ -123,6 +129,11 @@ public final class FanOut {
 
     public BarrierScanners getScanners() {
         return scanners;
+    }
+
+    /** Changes the number of the loop's streams that have not started yet. */
+    public void addOpeningStreams(int delta) {
+        openingStreamCount += delta;
     }
 
     public void setHasStreams(boolean hasStreams) {
@@ -275,6 +286,10 @@ public final class FanOut {
         long turnMicros = context.settings().turnMicros();
         if (liveGroupAdvanced && liveGroup.getOffset() < fanOutEndOffset) {
             return Math.ceilDiv(liveWork.getUsedMicros(), LIVE_PRIORITY_RATIO);
+        }
+        if (openingStreamCount >= STORM_STREAM_COUNT
+                && laggingStreamCount < context.settings().maxStartingStreams() / STARTING_TO_WAITING_STREAMS_RATIO) {
+            return Math.ceilDiv(turnMicros, LIVE_PRIORITY_RATIO);
         }
         long catchUpMicros = MIN_CATCH_UP_RATIO * newBytes / WorkBudget.RENDERED_BYTES_PER_MICROSECOND;
         return Math.clamp(liveWork.getUsedMicros() + catchUpMicros, turnMicros, MAX_TURNS_PER_CYCLE * turnMicros);

@@ -299,7 +299,11 @@ public final class EventStream {
     void setState(StreamState next) {
         reader.leaveGroup();
         switch (state) {
-            case OPENING, CATCHING_UP -> addStartingStreams(-1);
+            case OPENING -> {
+                addStartingStreams(-1);
+                loop.getFanOut().addOpeningStreams(-1);
+            }
+            case CATCHING_UP -> addStartingStreams(-1);
             case STANDBY, AT_BARRIER -> {}
             case BLOCKED -> {
                 metrics.blockedStreams.decrement();

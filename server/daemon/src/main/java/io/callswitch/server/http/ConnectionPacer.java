@@ -13,7 +13,7 @@ import java.util.SequencedMap;
  */
 final class ConnectionPacer {
     static final Limits TLS_LIMITS = new Limits(8, 32, 1_500);
-    static final Limits PLAINTEXT_LIMITS = new Limits(32, 64, 500);
+    static final Limits PLAINTEXT_LIMITS = new Limits(64, 128, 300);
 
     private final Scheduler scheduler;
     private final Limits limits;

@@ -79,7 +79,7 @@ public record SimulationSettings(NodeSettings node, ClusterSettings cluster) {
                 ReplicationSettings.createSmall(),
                 ControllerSettings.createDefault(),
                 shard,
-                feed.withSizes(8 * KIB, KIB, 8 * KIB, maxHoldbackBytes),
+                feed.withSizes(8 * KIB, KIB, 8 * KIB, maxHoldbackBytes).withSegmentsPerCheckpoint(2),
                 DeliverySettings.createSmall());
         return new SimulationSettings(node, cluster);
     }
