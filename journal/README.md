@@ -109,7 +109,8 @@ the code of its time; [the manual](../README.md#documentation) describes today's
 [sdks-behind-proxies](decisions/sdks-behind-proxies.md),
 [api-descriptions](decisions/api-descriptions.md),
 [examples](decisions/examples.md),
-[webhooks](decisions/webhooks.md)
+[webhooks](decisions/webhooks.md),
+[archive](decisions/archive.md)
 
 ## Operation
 

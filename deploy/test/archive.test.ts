@@ -2,7 +2,7 @@ import assert from "node:assert/strict";
 import { execFile } from "node:child_process";
 import { writeFileSync } from "node:fs";
 import { join } from "node:path";
-import { after, test } from "node:test";
+import { after, describe, test, type TestContext } from "node:test";
 import { promisify } from "node:util";
 import { type CallEvent, CallswitchClient } from "@callswitch/sdk";
 import { repeatUntilStopped, reservePorts, ROOT_DIRECTORY, startCluster, waitUntil } from "@callswitch/testing";
@@ -92,11 +92,13 @@ async function readBucket(): Promise<CallEvent[]> {
   return decompressFiles('curl --silent --fail "$@" | zstdcat', urls);
 }
 
-test("a directory follows a change of partitions and a seek, and reports a restore that lost events", async (context) => {
-  const directory = join(cluster.directory, "archive");
-  const backupDirectory = join(cluster.directory, "backup");
-  const readDirectory = () => decompressFiles('zstdcat "$1"/events/*/*/*/*', [directory]);
-  const archive = new Archive("directory", { directory });
+const directory = join(cluster.directory, "archive");
+const backupDirectory = join(cluster.directory, "backup");
+const readDirectory = () => decompressFiles('zstdcat "$1"/events/*/*/*/*', [directory]);
+const directoryArchive = new Archive("directory", { directory });
+
+test("a directory follows a change of partitions and a seek", async () => {
+  const archive = directoryArchive;
   const writer = await archive.startWriter();
   const { name } = await archive.getSubscription();
   await Promise.all([runCall(), runCall(), runCall()]);
@@ -119,8 +121,14 @@ test("a directory follows a change of partitions and a seek, and reports a resto
   writer.sendSignal("SIGCONT");
   await archive.waitForEnd(await runCall());
   await writer.stop();
-  assert.match(await archive.runCommand("verify"), new RegExp(`^Checked ${events.length} events`));
+  assert.deepEqual(await readDirectory(), events);
+});
 
+/** Continues from the directory and the backup of the first test. */
+async function checkRestore(context: TestContext): Promise<void> {
+  const archive = directoryArchive;
+  const earlierEvents = await readDirectory();
+  assert.match(await archive.runCommand("verify"), new RegExp(`^Checked ${earlierEvents.length} events`));
   const restored = await startCluster({ switchCount: 1, gatewayCount: 1, backupDirectory });
   const restoredClient = new CallswitchClient({ urls: restored.gatewayUrls, token: restored.token });
   context.after(async () => {
@@ -135,13 +143,13 @@ test("a directory follows a change of partitions and a seek, and reports a resto
   await archive.waitForEnd(newId, restoredClient);
   await successor.stop();
   const archived = await readDirectory();
-  assert.deepEqual(archived.slice(0, events.length), events);
+  assert.deepEqual(archived.slice(0, earlierEvents.length), earlierEvents);
   assert.equal(new Set(archived.map(({ call_id, sequence }) => `${call_id} ${sequence}`)).size, archived.length);
   assert.equal(archived.at(-1)?.call_id, newId);
   await assert.rejects(archive.runCommand("verify"), { code: 1, stdout: /restored with a loss of events/ });
-});
+}
 
-test("S3 gets each event once through a kill, a pause and an outage, and finds and erases calls", async () => {
+async function checkS3(): Promise<void> {
   const signature = ["--aws-sigv4", "aws:amz:us-east-1:s3", "--user", "archive:test-secret"];
   await waitUntil("the bucket", () => runFile("curl", ["-fXPUT", ...signature, `${ENDPOINT}/calls`]).catch(() => null));
   const archive = new Archive("s3", {
@@ -186,4 +194,9 @@ test("S3 gets each event once through a kill, a pause and an outage, and finds a
   assert.equal(erasedReport, report);
   assert.ok(!JSON.stringify(erased).includes(NUMBER));
   await seaweed.kill();
+}
+
+describe("with the cluster's events and backup", { concurrency: true }, () => {
+  test("a restore that lost events is reported, and repeats no event", checkRestore);
+  test("S3 gets each event once through a kill, a pause and an outage, and finds and erases calls", checkS3);
 });
