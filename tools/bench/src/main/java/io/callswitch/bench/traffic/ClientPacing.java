@@ -12,12 +12,20 @@ public record ClientPacing(int eventsPerSecondPerActionThread, long actionCycleM
     private static final ClientPacing MEDIUM_LOAD = new ClientPacing(15_000, 500, 500);
     private static final ClientPacing HEAVY_LOAD = new ClientPacing(27_000, 1500, 500);
 
+    /** With more switch nodes than a cycle has actions, each action is a socket write of its own. */
+    private static final int MAX_BATCHING_SWITCH_COUNT = 40;
+
+    private static final ClientPacing HEAVY_LOAD_ON_MANY_NODES = new ClientPacing(15_000, 1500, 500);
+
     public static ClientPacing selectForPlan(TrafficPlan plan) {
         int coreCount = Runtime.getRuntime().availableProcessors();
         double ratePerCore = plan.getPeakEventRate() / coreCount;
         if (coreCount >= MIN_LIGHT_CORE_COUNT && ratePerCore <= MAX_LIGHT_EVENTS_PER_SECOND_PER_CORE) {
             return LIGHT_LOAD;
         }
-        return ratePerCore <= MAX_MEDIUM_EVENTS_PER_SECOND_PER_CORE ? MEDIUM_LOAD : HEAVY_LOAD;
+        if (ratePerCore <= MAX_MEDIUM_EVENTS_PER_SECOND_PER_CORE) {
+            return MEDIUM_LOAD;
+        }
+        return plan.switchCount() > MAX_BATCHING_SWITCH_COUNT ? HEAVY_LOAD_ON_MANY_NODES : HEAVY_LOAD;
     }
 }
