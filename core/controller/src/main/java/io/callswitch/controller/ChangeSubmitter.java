@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * Commits this node's changes one at a time, by compare-and-set on the state's version. A rejected request commits an
  * empty change, which proves that the rejection was not computed from a stale state.
  *
- * <p>Consecutive requests that only change tokens share one change. Each is computed from the state that the ones before it produce, so
+ * <p>Consecutive requests that {@link TokenChangeMerger} can merge share one change. Each is computed from the state that the ones before it produce, so
  * the effect is that of committing them in turn.
  */
 final class ChangeSubmitter {
@@ -39,7 +39,9 @@ final class ChangeSubmitter {
     private final ControllerSettings settings;
     private final PauseDetector pauseDetector;
     private final Queue<Request> requests = new ArrayDeque<>();
+    private final TokenChangeMerger merger = new TokenChangeMerger();
     private @Nullable Attempt attempt;
+    private boolean mergeProposed;
 
     ChangeSubmitter(
             Environment environment,
@@ -91,6 +93,7 @@ final class ChangeSubmitter {
     }
 
     void onTick(long nowMicros) {
+        mergeProposed = false;
         while (!requests.isEmpty() && nowMicros >= requests.element().deadlineMicros) {
             Request expired = requests.remove();
             if (attempt != null && attempt.results.poll() != null && attempt.results.isEmpty()) {
@@ -115,16 +118,49 @@ final class ChangeSubmitter {
         }
     }
 
+    /** Proposes a node's mergeable change, together with those that arrived while the previous proposal was in progress. */
+    void mergeTokenChange(String nodeId, ControllerChange change) {
+        merger.addChange(nodeId, change);
+        if (!mergeProposed) {
+            ControllerChange.Builder merged = merger.takeMergedChange();
+            if (merged != null) {
+                mergeProposed = true;
+                proposeChange(merged.setChangeId(drawChangeId()).build());
+            }
+        }
+    }
+
     private void onStateChanged() {
-        Attempt finished = attempt;
+        ControllerState state = replica.getState();
+        merger.onStateChanged(state);
+        mergeProposed = false;
+        Attempt previous = attempt;
         attempt = null;
-        if (finished != null && finished.change.getChangeId() == replica.getLastChangeId()) {
-            finished.results.forEach(result -> {
-                Request request = requests.remove();
-                environment.scheduler().execute(() -> request.callback.accept(result));
-            });
+        if (previous != null && previous.mergeable) {
+            continueMergeableAttempt(previous, state);
+        } else if (previous != null && previous.change.getChangeId() == replica.getLastChangeId()) {
+            previous.results.forEach(this::finishOldestRequest);
         }
         environment.scheduler().execute(this::sendAttempt);
+    }
+
+    /** The leader may still merge an earlier copy, so the attempt keeps its requests until the state shows their effect. */
+    private void continueMergeableAttempt(Attempt previous, ControllerState state) {
+        if (TokenChangeMerger.isApplied(previous.change, state)) {
+            previous.results.forEach(_ -> finishOldestRequest(Result.of(state.getVersion())));
+        } else if (!TokenChangeMerger.exceedsLimit(state, previous.change.getAddedTokensCount())) {
+            attempt = new Attempt(
+                    previous.change.toBuilder()
+                            .setBaseVersion(state.getVersion())
+                            .build(),
+                    previous.results,
+                    /* mergeable= */ true);
+        }
+    }
+
+    private void finishOldestRequest(Result<Long> result) {
+        Request request = requests.remove();
+        environment.scheduler().execute(() -> request.callback.accept(result));
     }
 
     private void sendAttempt() {
@@ -142,14 +178,13 @@ final class ChangeSubmitter {
         }
         String leaderId = replication.getLeaderId(Groups.CONTROLLER);
         if (leaderId != null) {
-            environment
-                    .network()
-                    .send(
-                            leaderId,
-                            Controller.CHANNEL,
-                            ControllerMessage.newBuilder()
-                                    .setChange(attempt.change)
-                                    .build());
+            var message = ControllerMessage.newBuilder();
+            if (attempt.mergeable && environment.network().getFormats().canWriteFormat4()) {
+                message.setTokenChange(attempt.change);
+            } else {
+                message.setChange(attempt.change);
+            }
+            environment.network().send(leaderId, Controller.CHANNEL, message.build());
         }
     }
 
@@ -159,43 +194,32 @@ final class ChangeSubmitter {
                 : pauseDetector.findRecentLongPause(environment.scheduler().getMonotonicMicros());
     }
 
-    /** Combines {@code first}, the step of the oldest request, with the following ones while all change only tokens. */
+    /** Combines {@code first}, the step of the oldest request, with the following ones while all are mergeable. */
     private Attempt createAttempt(Step first) {
         ControllerState base = replica.getState();
         ControllerChange change = first.change;
         Queue<Result<Long>> results = new ArrayDeque<>(List.of(first.result));
         Iterator<Request> following =
                 requests.stream().skip(1).limit(MAX_BATCH_SIZE - 1L).iterator();
-        while (following.hasNext() && changesOnlyTokens(change)) {
-            Request request = following.next();
-            if (request.precondition.expectedVersion().isPresent()) {
-                break;
-            }
-            Step step = computeStep(
-                    request,
-                    ControllerReplica.applyChange(base, change).toBuilder()
-                            .setVersion(base.getVersion())
-                            .build());
+        while (first.mergeable && following.hasNext()) {
+            Step step = computeStep(following.next(), ControllerReplica.applyChange(base, change));
             // One change revokes before it adds.
             boolean revokesAfterAddition =
                     change.getAddedTokensCount() > 0 && step.change.getRevokedTokenIdsCount() > 0;
-            if (step.violation != null || revokesAfterAddition || !changesOnlyTokens(step.change)) {
+            if (!step.mergeable || step.violation != null || revokesAfterAddition) {
                 break;
             }
-            change = change.toBuilder().mergeFrom(step.change).build();
-            results.add(step.result);
+            change = change.toBuilder()
+                    .mergeFrom(step.change)
+                    .setBaseVersion(base.getVersion())
+                    .build();
+            results.add(first.result);
         }
-        long changeId = environment.scheduler().getRandom().nextLong() | 1;
-        return new Attempt(change.toBuilder().setChangeId(changeId).build(), results);
+        return new Attempt(change.toBuilder().setChangeId(drawChangeId()).build(), results, first.mergeable);
     }
 
-    private static boolean changesOnlyTokens(ControllerChange change) {
-        return change.toBuilder()
-                .clearBaseVersion()
-                .clearAddedTokens()
-                .clearRevokedTokenIds()
-                .build()
-                .equals(ControllerChange.getDefaultInstance());
+    private long drawChangeId() {
+        return environment.scheduler().getRandom().nextLong() | 1;
     }
 
     private Step computeStep(Request request, ControllerState state) {
@@ -210,7 +234,10 @@ final class ChangeSubmitter {
             result = new Result.Failure<>(exception.getProblem());
         }
         ControllerChange change = builder.setBaseVersion(state.getVersion()).build();
-        return new Step(change, result, request.precondition.findViolation(state, change, findPause(request)));
+        boolean mergeable =
+                request.precondition.expectedVersion().isEmpty() && TokenChangeMerger.isMergeable(change, state);
+        return new Step(
+                change, result, mergeable, request.precondition.findViolation(state, change, findPause(request)));
     }
 
     private record Request(
@@ -224,8 +251,9 @@ final class ChangeSubmitter {
     private record Step(
             ControllerChange change,
             Result<Long> result,
+            boolean mergeable,
             @Nullable Problem violation) {}
 
     /** {@code results} has one result for each of the oldest requests, in their order. */
-    private record Attempt(ControllerChange change, Queue<Result<Long>> results) {}
+    private record Attempt(ControllerChange change, Queue<Result<Long>> results, boolean mergeable) {}
 }

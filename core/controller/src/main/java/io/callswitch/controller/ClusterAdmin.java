@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * caller or this node stops. A success carries the version of the controller state that includes the change.
  */
 public final class ClusterAdmin {
-    private static final int MAX_TOKEN_COUNT = 10_000;
+    static final int MAX_TOKEN_COUNT = 10_000;
     private static final long MIN_POLL_INTERVAL_MICROS = 10_000;
     private static final long MAX_POLL_INTERVAL_MICROS = 200_000;
 

@@ -286,6 +286,7 @@ public final class Controller implements ClusterView {
         }
         switch (message.getContentCase()) {
             case CHANGE -> submitter.proposeChange(message.getChange());
+            case TOKEN_CHANGE -> submitter.mergeTokenChange(senderId, message.getTokenChange());
             case AVAILABILITY -> peers.onAvailability(senderId, message.getAvailability());
             case HEALTH_PROBE -> health.handleProbe(senderId, message.getHealthProbe());
             case REPORT_QUERY_ID -> sendReport(senderId, createReport(message.getReportQueryId(), activity));

@@ -3,6 +3,8 @@ package io.callswitch.controller;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.callswitch.controller.ClusterStatus.State;
+import io.callswitch.controller.proto.ControllerChange;
+import io.callswitch.controller.proto.ControllerState;
 import io.callswitch.protocol.ErrorCode;
 import io.callswitch.protocol.Groups;
 import io.callswitch.protocol.Result;
@@ -19,6 +21,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -235,6 +238,50 @@ class ControllerTest {
         assertThat(cluster.controllers.get(4).getTokens().listTokens())
                 .hasSize(1_001)
                 .doesNotContain(revoked);
+    }
+
+    @Test
+    void mergesTokenChangesOfManyNodesInFormat4() {
+        cluster = new ControllerCluster(24, 24);
+        cluster.waitForStatus(1, status -> status.activeFormat() == 4);
+        var results = new ArrayList<Result<Long>>();
+        var tokens = IntStream.range(0, 240)
+                .mapToObj(index -> TokenRegistry.createRecord("s" + index, "crm", List.of(Scope.EVENTS), 1))
+                .toList();
+        for (int index = 0; index < tokens.size(); index++) {
+            cluster.getAdmin(index % 24 + 1).addToken(tokens.get(index), results::add);
+        }
+        cluster.simulation.runFor(1_000_000);
+        for (int index = 0; index < 120; index++) {
+            cluster.getAdmin(index % 24 + 1).revokeToken(tokens.get(index).getTokenId(), results::add);
+        }
+        cluster.simulation.runFor(1_000_000);
+
+        assertThat(results).hasSize(360).hasOnlyElementsOfType(Result.Success.class);
+        assertThat(results.stream().distinct()).hasSizeLessThan(12);
+        assertThat(cluster.controllers.get(7).getTokens().listTokens())
+                .hasSize(121)
+                .containsAll(tokens.subList(120, 240));
+    }
+
+    @Test
+    void mergesNoDelayedAdditionAfterARevocation() {
+        var token = TokenRegistry.createRecord("secret", "crm", List.of(Scope.EVENTS), 1);
+        var addition = ControllerChange.newBuilder()
+                .setBaseVersion(1)
+                .addAddedTokens(token)
+                .build();
+        var merger = new TokenChangeMerger();
+        merger.onStateChanged(ControllerState.newBuilder().setVersion(1).build());
+        merger.onStateChanged(ControllerState.newBuilder().setVersion(2).build());
+        merger.addChange("switch-1", addition);
+        assertThat(merger.takeMergedChange().getAddedTokensList()).containsExactly(token);
+
+        merger.onStateChanged(
+                ControllerState.newBuilder().setVersion(3).addTokens(token).build());
+        merger.onStateChanged(ControllerState.newBuilder().setVersion(4).build());
+        merger.addChange("switch-1", addition);
+        assertThat(merger.takeMergedChange()).isNull();
     }
 
     @Test
