@@ -2,6 +2,7 @@ package io.callswitch.assembly;
 
 import io.callswitch.backup.BackupSource;
 import io.callswitch.controller.Controller;
+import io.callswitch.controller.health.OffsetLag;
 import io.callswitch.delivery.Gateway;
 import io.callswitch.feed.Feed;
 import io.callswitch.feed.FeedReplica;
@@ -174,6 +175,16 @@ public final class Node {
                 replication::estimateClusterTimeMicros);
         controller.addChangeListener(() -> created.setDraining(controller.isDraining()));
         created.startBalancer(environment, controller, controller::isRefusingStreams);
+        var deliveryLag = new OffsetLag();
+        callRequests
+                .getLoad()
+                .getDownstream()
+                .startReports(
+                        created.getFeedLatency(),
+                        () -> deliveryLag.measureLagMicros(
+                                feedReplica.getEndOffset(),
+                                created.getDeliveredOffset(),
+                                environment.scheduler().getMonotonicMicros()));
         return created;
     }
 

@@ -5,11 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.callswitch.protocol.CallIds;
 import io.callswitch.protocol.Groups;
-import io.callswitch.protocol.proto.Command;
-import io.callswitch.protocol.proto.CommandResult;
 import io.callswitch.replication.ReplicationSettings;
 import io.callswitch.shard.CallView;
-import io.callswitch.shard.routing.ShardRequest;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -84,29 +81,6 @@ class PartialPartitionTest {
         cluster.simulation.runFor(30 * SECOND);
 
         assertThat(cluster.getNode(nodeId).isReady()).isTrue();
-    }
-
-    @Test
-    void reportsHowLongCommandWaitedForUnreachableTrunk() {
-        String callId = traffic.createCall().getCallId();
-        String otherCallId = traffic.createCall().getCallId();
-        cluster.simulation.runFor(SECOND);
-        assertThat(submitHangup(otherCallId).getWaitMicros()).isLessThan(100_000);
-        cluster.simulation.getNetwork().isolate(TestCluster.PHONES_ID);
-        cluster.simulation.runFor(SECOND);
-
-        long startMicros = cluster.simulation.getNowMicros();
-        long waitMicros = submitHangup(callId).getWaitMicros();
-
-        assertThat(waitMicros).isGreaterThan(SECOND);
-        assertThat(cluster.simulation.getNowMicros() - startMicros - waitMicros).isBetween(0L, 100_000L);
-    }
-
-    private CommandResult submitHangup(String callId) {
-        ShardRequest request = ShardRequest.ofCommand(
-                "test", callId, traffic.createCommand(Command.Type.HANGUP).build());
-        return cluster.waitForValue(
-                callback -> cluster.getEntryNode().getCallRequests().submitCommand(request, callback));
     }
 
     @Test

@@ -23,6 +23,7 @@ public enum ClusterSetting {
     TRUNK_TIMEOUT(Role.SWITCH, DURATION, "60s", "1s", "7d"),
     LOST_NODE_TIMEOUT(Role.SWITCH, DURATION, "5m", "1s", "unlimited"),
     MAX_LIVE_CALL_MEMORY(Role.SWITCH, SIZE, "768MiB", "1MiB", "1TiB"),
+    MAX_NEW_CALLS_PER_SECOND(Role.SWITCH, COUNT, "unlimited", "1", "unlimited"),
     MAX_SUBSCRIPTIONS(Role.GATEWAY, COUNT, "200000", "1", "1000000");
 
     private final Role role;

@@ -12,6 +12,7 @@ import io.callswitch.protocol.proto.SignalAck;
 import io.callswitch.replication.Replication;
 import io.callswitch.runtime.Environment;
 import io.callswitch.runtime.PeerFormats;
+import io.callswitch.shard.admission.NodeLoad;
 import io.callswitch.shard.proto.CallRead;
 import io.callswitch.shard.routing.LocalShards;
 import io.callswitch.shard.routing.Reply;
@@ -32,12 +33,19 @@ public final class CallRequests {
     private final RequestChannel channel;
     private final RequestRouter router;
     private final PeerFormats formats;
+    private final NodeLoad load;
 
     public CallRequests(Environment environment, Replication replication, ClusterView cluster, ShardSettings settings) {
         this.cluster = cluster;
         this.formats = environment.network().getFormats();
         this.channel = new RequestChannel(environment, replication);
         this.router = new RequestRouter(environment, replication, cluster, channel, settings);
+        this.load = new NodeLoad(environment, replication, cluster, settings);
+    }
+
+    /** Returns the node's inputs to admission. */
+    public NodeLoad getLoad() {
+        return load;
     }
 
     /** Runs an {@code originate} or {@code incoming} command. */
@@ -47,7 +55,7 @@ public final class CallRequests {
                     Result.ofError(ErrorCode.INVALID_REQUEST, "A call is created by the type originate or incoming."));
             return;
         }
-        submitCommand(ShardRequest.ofCreation(application, command), omitWaitTime(callback));
+        submitCommand(ShardRequest.ofCreation(application, command), callback);
     }
 
     /** Runs a command on the call or conference {@code targetId}. */
@@ -58,10 +66,10 @@ public final class CallRequests {
                     ErrorCode.INVALID_REQUEST, "The types originate and incoming do not apply to an existing call."));
             return;
         }
-        submitCommand(ShardRequest.ofCommand(application, targetId, command), omitWaitTime(callback));
+        submitCommand(ShardRequest.ofCommand(application, targetId, command), callback);
     }
 
-    /** Runs a command whose request another thread has prepared. Only this method's result has {@code wait_micros}. */
+    /** Runs a command whose request another thread has prepared. */
     public void submitCommand(ShardRequest request, Consumer<Result<CommandResult>> callback) {
         if (!formats.canWriteFormat4() && Commands.needsFormat4(request.getCommand())) {
             callback.accept(Result.ofError(
@@ -121,11 +129,6 @@ public final class CallRequests {
                         reply instanceof Reply.Failed(Problem problem)
                                 ? new Result.Failure<>(problem)
                                 : Result.of(toValue.apply(reply))));
-    }
-
-    private static Consumer<Result<CommandResult>> omitWaitTime(Consumer<Result<CommandResult>> callback) {
-        return result -> callback.accept(
-                result.map(value -> value.toBuilder().clearWaitMicros().build()));
     }
 
     private static CallView toView(CallRead read, boolean offline) {

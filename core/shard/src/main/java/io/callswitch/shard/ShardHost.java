@@ -11,6 +11,7 @@ import io.callswitch.runtime.LatencyHistogram;
 import io.callswitch.runtime.Metrics;
 import io.callswitch.runtime.Scheduler;
 import io.callswitch.shard.ShardLoop.Figures;
+import io.callswitch.shard.admission.NodeLoad;
 import io.callswitch.shard.loop.ClusterMirror;
 import io.callswitch.shard.loop.LoopLink;
 import io.callswitch.shard.loop.LoopMetrics;
@@ -45,6 +46,7 @@ public final class ShardHost implements StateMachine.Factory {
 
     private final Replication replication;
     private final DiskBudget diskBudget;
+    private final NodeLoad load;
     private final long tickMicros;
     private final LoopNetworks networks;
     private final TrunkStatistics trunkStatistics;
@@ -63,6 +65,7 @@ public final class ShardHost implements StateMachine.Factory {
             ShardSettings settings) {
         this.replication = replication;
         this.diskBudget = diskBudget;
+        this.load = requests.getLoad();
         this.tickMicros = settings.tickMicros();
         this.networks = new LoopNetworks(environment);
         this.trunkStatistics = new TrunkStatistics(environment.metrics());
@@ -94,6 +97,7 @@ public final class ShardHost implements StateMachine.Factory {
                             mirror,
                             router,
                             budget,
+                            load,
                             commitLatency,
                             trunkStatistics,
                             settings)));
@@ -168,6 +172,7 @@ public final class ShardHost implements StateMachine.Factory {
 
     private void postChanges() {
         networks.updatePeers();
+        load.takeSample();
         for (Loop loop : loops) {
             loop.link().checkDelay();
             loop.cluster().postChanges();

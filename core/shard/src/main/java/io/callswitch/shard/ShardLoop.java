@@ -1,6 +1,7 @@
 package io.callswitch.shard;
 
 import io.callswitch.protocol.CallIds;
+import io.callswitch.protocol.ClusterSetting;
 import io.callswitch.protocol.InstanceKey;
 import io.callswitch.protocol.proto.DirectiveAck;
 import io.callswitch.protocol.proto.ProgressReport;
@@ -11,6 +12,8 @@ import io.callswitch.replication.StateMachine;
 import io.callswitch.runtime.Environment;
 import io.callswitch.runtime.LatencyHistogram;
 import io.callswitch.runtime.Scheduler;
+import io.callswitch.shard.admission.LoopAdmission;
+import io.callswitch.shard.admission.NodeLoad;
 import io.callswitch.shard.loop.ClusterMirror;
 import io.callswitch.shard.loop.ShardLog;
 import io.callswitch.shard.owner.ActionClock;
@@ -25,6 +28,7 @@ import io.callswitch.shard.proto.TrunkProgress;
 import io.callswitch.shard.publication.FeedChannel;
 import io.callswitch.shard.routing.Attempt;
 import io.callswitch.shard.routing.Reply;
+import io.callswitch.shard.routing.ShardRequest;
 import io.callswitch.shard.state.ShardState;
 import io.callswitch.shard.trunk.SignalRouter;
 import io.callswitch.shard.trunk.TrunkEndpoint;
@@ -42,6 +46,7 @@ final class ShardLoop {
     private static final int INITIAL_BUFFER_BYTES = 2048;
 
     private final SwitchContext node;
+    private final LoopAdmission admission;
     private final Int2ObjectMap<ShardReplica> replicas = new Int2ObjectLinkedOpenHashMap<>();
     private final Int2ObjectMap<ShardOwner> owners = new Int2ObjectLinkedOpenHashMap<>();
     private boolean serving;
@@ -65,12 +70,14 @@ final class ShardLoop {
             ClusterMirror cluster,
             SignalRouter router,
             NodeBudget budget,
+            NodeLoad load,
             LatencyHistogram commitLatency,
             TrunkStatistics trunkStatistics,
             ShardSettings settings) {
         this.loopIndex = loopIndex;
         Scheduler scheduler = environment.scheduler();
 
+        admission = new LoopAdmission(scheduler, load, settings, new AdmittedShards());
         var actionClock = new ActionClock(scheduler, cluster);
         node = new SwitchContext(
                 environment.nodeId(),
@@ -79,7 +86,7 @@ final class ShardLoop {
                 cluster,
                 environment.network().getFormats(),
                 settings,
-                new OwnerCounters(environment, cluster, commitLatency),
+                new OwnerCounters(environment, cluster, commitLatency, admission),
                 new WireWriter(INITIAL_BUFFER_BYTES),
                 new WireWriter(INITIAL_BUFFER_BYTES),
                 new ShardStages(scheduler, actionClock),
@@ -148,13 +155,10 @@ final class ShardLoop {
     }
 
     void dispatchAttempt(Attempt attempt) {
-        ShardOwner owner = owners.get(attempt.getRequest().getShard());
-        if (owner == null || !node.isServing() || owner.isRecovering()) {
-            attempt.sendRedirect();
-        } else if (attempt.getRequest().isProbe()) {
-            attempt.sendReply(Reply.SERVING);
+        if (owners.containsKey(attempt.getRequest().getShard())) {
+            admission.submitAttempt(attempt);
         } else {
-            owner.handleAttempt(attempt);
+            attempt.sendRedirect();
         }
     }
 
@@ -188,12 +192,41 @@ final class ShardLoop {
         updateServing();
         node.budget().updateStatus(loopIndex, node.cluster(), replicas.values(), node.joins());
         long nowMicros = node.scheduler().getMonotonicMicros();
+        admission.updateLimits(nowMicros);
         node.trunks().renewDirectiveCapacity();
         owners.values().forEach(owner -> owner.checkTimeouts(nowMicros));
         node.trunks().checkTimeouts();
         replicas.values().forEach(replica -> replica.checkTimeout(nowMicros));
         node.stages().requestFollowerApply();
         updateFigures();
+    }
+
+    private final class AdmittedShards implements LoopAdmission.Shards {
+        @Override
+        public void runAttempt(Attempt attempt) {
+            ShardOwner owner = owners.get(attempt.getRequest().getShard());
+            if (owner == null || !node.isServing() || owner.isRecovering()) {
+                attempt.sendRedirect();
+            } else if (attempt.getRequest().isProbe()) {
+                attempt.sendReply(Reply.SERVING);
+            } else {
+                owner.handleAttempt(attempt);
+            }
+        }
+
+        /** Request ids spread new calls evenly over the shards. */
+        @Override
+        public double getMaxCallRate() {
+            return (double) node.cluster().getSettings().getValue(ClusterSetting.MAX_NEW_CALLS_PER_SECOND)
+                    * Math.max(1, owners.size())
+                    / Math.max(1, node.cluster().getShardCount());
+        }
+
+        @Override
+        public int estimateTargetBytes(ShardRequest request) {
+            ShardOwner owner = owners.get(request.getShard());
+            return owner == null ? 0 : owner.estimateTargetBytes(request);
+        }
     }
 
     private final class ReplicaListener implements ShardReplica.Listener {

@@ -38,7 +38,7 @@ public record ShardSettings(
                 1_500_000,
                 new Retention(15 * 60_000_000L, 24 * 3_600_000_000L),
                 new Limits(64 << 20, 8192, 32 << 20, 16_000_000, memoryBytes, 64 << 20, 128 << 20),
-                new Overload(100_000));
+                new Overload(15_000));
     }
 
     public ShardSettings withRetention(Retention newRetention) {
@@ -69,10 +69,24 @@ public record ShardSettings(
                 overload);
     }
 
+    public ShardSettings withOverload(Overload newOverload) {
+        return new ShardSettings(
+                tickMicros,
+                resendMicros,
+                offlineTimeoutMicros,
+                unknownTimeoutMicros,
+                lockTimeoutMicros,
+                maintenanceMicros,
+                applyDelayMicros,
+                retention,
+                limits,
+                newOverload);
+    }
+
     /**
      * When the cluster refuses new calls.
      *
-     * @param targetDelayMicros the queueing delay above which a node is congested. An action passes several queues, and must reach its consumers within 200 ms.
+     * @param targetDelayMicros the queueing delay at which an overloaded owner holds its commits. An action passes several queues, and must reach its consumers within 200 ms.
      */
     public record Overload(long targetDelayMicros) {}
 

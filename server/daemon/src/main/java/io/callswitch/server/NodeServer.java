@@ -8,6 +8,7 @@ import io.callswitch.controller.proto.GenesisPlan;
 import io.callswitch.delivery.Gateway;
 import io.callswitch.protocol.Health;
 import io.callswitch.runtime.Environment;
+import io.callswitch.runtime.LatencyHistogram;
 import io.callswitch.runtime.Metrics;
 import io.callswitch.server.admin.BootstrapRoutes;
 import io.callswitch.server.admin.ClusterRoutes;
@@ -19,7 +20,6 @@ import io.callswitch.server.auth.AccessControl;
 import io.callswitch.server.auth.ApplicationQuotas;
 import io.callswitch.server.auth.Tickets;
 import io.callswitch.server.auth.TokenAuthenticator;
-import io.callswitch.server.commands.CommandLatencies;
 import io.callswitch.server.commands.CommandRoutes;
 import io.callswitch.server.commands.ShardRoutes;
 import io.callswitch.server.config.NodeConfig;
@@ -34,8 +34,6 @@ import io.callswitch.server.http.Router;
 import io.callswitch.server.monitoring.HealthRoutes;
 import io.callswitch.server.monitoring.MetricsRoute;
 import io.callswitch.server.monitoring.PrometheusMetrics;
-import io.callswitch.shard.admission.Admission;
-import io.callswitch.shard.admission.LoadMonitor;
 import io.callswitch.transport.EventLoopScheduler;
 import io.callswitch.transport.affinity.ThreadPinning;
 import io.callswitch.transport.disk.FileDisk;
@@ -68,7 +66,7 @@ final class NodeServer implements AutoCloseable {
     private final EventLoopScheduler core;
     private final List<EventLoopScheduler> deliverySchedulers = new ArrayList<>();
     private final PrometheusMetrics metrics = new PrometheusMetrics("callswitch_");
-    private final CommandLatencies commandLatency = new CommandLatencies();
+    private final LatencyHistogram commandLatency = new LatencyHistogram();
     private final FileDisk disk;
     private final PeerNetwork network;
     private final Environment environment;
@@ -159,7 +157,7 @@ final class NodeServer implements AutoCloseable {
 
     /** Clients send to a cold node only if they have no other. Its warm-up is then no reason to avoid it. */
     private boolean isWarm() {
-        return warm || commandLatency.all().getTotalCount() >= WARM_COMMAND_COUNT;
+        return warm || commandLatency.getTotalCount() >= WARM_COMMAND_COUNT;
     }
 
     private void setWarm(boolean warm) {
@@ -228,13 +226,7 @@ final class NodeServer implements AutoCloseable {
     private Router createRouter(AccessControl access) {
         var router = new Router();
         Controller controller = node.getController();
-        new CommandRoutes(
-                        core,
-                        node.getCallRequests(),
-                        core.callAndWait(this::createAdmission),
-                        access.quotas(),
-                        commandLatency)
-                .register(router);
+        new CommandRoutes(core, node.getCallRequests(), access.quotas(), commandLatency).register(router);
         new ShardRoutes(core, config.nodeId(), controller, node.getReplication()).register(router);
         Gateway gateway = node.getGateway();
         if (gateway != null) {
@@ -265,24 +257,11 @@ final class NodeServer implements AutoCloseable {
         return router;
     }
 
-    private Admission createAdmission() {
-        var monitor = new LoadMonitor(
-                core::getBusyMicros,
-                core.getInputBacklog()::takeLongestMicros,
-                config.internal().shard().overload());
-        monitor.addStage(commandLatency.served());
-        Gateway gateway = node.getGateway();
-        if (gateway != null) {
-            monitor.addEventStage(gateway.getFeedLatency());
-        }
-        return new Admission(environment, node.getController(), monitor);
-    }
-
     private void registerMetrics(HttpServer server) {
         metrics.registerHistogram(
                 "command_latency_seconds",
                 "Time until the reply to a command that entered at this node.",
-                commandLatency.all());
+                commandLatency);
         metrics.registerGauge(
                 "http_connections", "Open client connections, including streams.", server::getConnectionCount);
         metrics.registerGauge(

@@ -43,7 +43,6 @@ public final class EventLoopScheduler implements Scheduler, AutoCloseable {
     private final RoundPacer pacer;
     private final RoundBarrier barrier;
     private final RoundGaps gaps;
-    private final InputBacklog inputBacklog = new InputBacklog();
     private final Consumer<Throwable> fatalErrorHandler;
     private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
     private final Queue<Runnable> cycleEndTasks = new ArrayDeque<>();
@@ -123,10 +122,6 @@ public final class EventLoopScheduler implements Scheduler, AutoCloseable {
 
     public RoundBarrier getRoundBarrier() {
         return barrier;
-    }
-
-    public InputBacklog getInputBacklog() {
-        return inputBacklog;
     }
 
     public EventLoop getEventLoop() {
@@ -295,7 +290,6 @@ public final class EventLoopScheduler implements Scheduler, AutoCloseable {
                 }
             }
         });
-        channel.pipeline().addFirst(inputBacklog.createHandler());
     }
 
     /** Runs {@code task} once, after all end-of-cycle tasks of the current cycle. */

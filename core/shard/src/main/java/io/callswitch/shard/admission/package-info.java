@@ -1,4 +1,4 @@
-/** The refusal of new calls, and then of surges of commands, while the cluster is overloaded. */
+/** Decides which actions an owner runs now, which wait and which are refused. See docs/contributors/calls.md. */
 @NullMarked
 package io.callswitch.shard.admission;
 

@@ -5,6 +5,7 @@ import io.callswitch.runtime.CycleEndTask;
 import io.callswitch.runtime.Environment;
 import io.callswitch.runtime.LatencyHistogram;
 import io.callswitch.runtime.Metrics;
+import io.callswitch.shard.admission.LoopAdmission;
 import java.util.Locale;
 
 /** Counts the paths that a loop's shard owners take, and times their commits. */
@@ -12,6 +13,7 @@ import java.util.Locale;
 public final class OwnerCounters {
     private final long[] counts = new long[Name.values().length];
     private final LatencyHistogram commitLatency;
+    private final LoopAdmission admission;
     private final LeaderView replication;
     private final CycleEndTask recordTask;
 
@@ -20,7 +22,9 @@ public final class OwnerCounters {
 
     private int unrecordedEventCount;
 
-    public OwnerCounters(Environment environment, LeaderView replication, LatencyHistogram commitLatency) {
+    public OwnerCounters(
+            Environment environment, LeaderView replication, LatencyHistogram commitLatency, LoopAdmission admission) {
+        this.admission = admission;
         this.commitLatency = commitLatency;
         this.replication = replication;
         this.recordTask = new CycleEndTask(environment.scheduler(), this::recordLatency);
@@ -44,8 +48,9 @@ public final class OwnerCounters {
 
     private void recordLatency() {
         if (unrecordedEventCount > 0) {
-            commitLatency.recordDuration(
-                    replication.getClusterTimeMicros() - unrecordedTimeMicros, unrecordedEventCount);
+            long latencyMicros = replication.getClusterTimeMicros() - unrecordedTimeMicros;
+            commitLatency.recordDuration(latencyMicros, unrecordedEventCount);
+            admission.recordCommit(latencyMicros, unrecordedEventCount);
             unrecordedEventCount = 0;
         }
     }

@@ -54,6 +54,7 @@ import java.util.function.Consumer;
 /** Everything that a shard's leader does during one epoch. None of its state outlives that epoch. */
 public final class ShardOwner {
     private static final int LEG_PROBES_PER_RETENTION = 4;
+    private static final int ESTIMATED_LEG_BYTES = 300;
 
     private final SwitchContext node;
     private final ShardState state;
@@ -137,6 +138,14 @@ public final class ShardOwner {
         return state.getCalls().getActiveCalls().size();
     }
 
+    /** Returns the size of the call that {@code request} addresses, if each waiting task and running join adds a leg to it. */
+    public int estimateTargetBytes(ShardRequest request) {
+        WireCall call = proposer.resolveTarget(request);
+        return call == null
+                ? 0
+                : call.getSizeBytes() + ESTIMATED_LEG_BYTES * (tasks.getLength() + coordinator.getRunningJoinCount());
+    }
+
     public TrunkLegs getTrunkLegs() {
         return trunkLegs;
     }
@@ -154,7 +163,7 @@ public final class ShardOwner {
     }
 
     public void handleAttempt(Attempt attempt) {
-        tasks.submitTask(new RequestTask(node, attempt, requestHandler));
+        tasks.submitTask(new RequestTask(attempt, requestHandler));
     }
 
     public void handleJoinMessage(String senderId, JoinMessage message) {

@@ -29,6 +29,7 @@ public final class Failures {
         output.writeString(Failure.DETAIL_FIELD_NUMBER, truncateDetail(problem.detail()));
         output.writeStrings(Failure.SUCCESSORS_FIELD_NUMBER, problem.successors());
         output.writeString(Failure.CALL_ID_FIELD_NUMBER, problem.callId());
+        output.writeVarint(Failure.RETRY_AFTER_MILLIS_FIELD_NUMBER, problem.retryAfterMillis());
         return output.toByteString();
     }
 
@@ -37,7 +38,9 @@ public final class Failures {
         ErrorCode code = ErrorCode.valueOf(input.readString(Failure.CODE_FIELD_NUMBER));
         String detail = input.readString(Failure.DETAIL_FIELD_NUMBER);
         List<String> successors = input.readStrings(Failure.SUCCESSORS_FIELD_NUMBER);
-        return new Problem(code, detail, input.readString(Failure.CALL_ID_FIELD_NUMBER), successors);
+        String callId = input.readString(Failure.CALL_ID_FIELD_NUMBER);
+        int retryAfterMillis = (int) input.readVarint(Failure.RETRY_AFTER_MILLIS_FIELD_NUMBER);
+        return new Problem(code, detail, callId, successors, retryAfterMillis, /* offsetLost= */ false);
     }
 
     /** Returns whether {@code problem} concerns one attempt only, so that a retry may succeed. */

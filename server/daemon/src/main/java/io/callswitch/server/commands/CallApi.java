@@ -10,14 +10,14 @@ import io.callswitch.protocol.proto.Command;
 import io.callswitch.protocol.proto.CommandResult;
 import io.callswitch.protocol.proto.Scope;
 import io.callswitch.protocol.proto.Signal;
+import io.callswitch.runtime.LatencyHistogram;
 import io.callswitch.runtime.Scheduler;
 import io.callswitch.server.auth.Principal;
 import io.callswitch.shard.CallRequests;
 import io.callswitch.shard.CallView;
-import io.callswitch.shard.admission.Admission;
+import io.callswitch.shard.admission.EntryThrottle;
 import io.callswitch.shard.routing.ShardRequest;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -31,8 +31,8 @@ import org.jspecify.annotations.Nullable;
 record CallApi(
         Scheduler core,
         CallRequests requests,
-        Admission admission,
-        CommandLatencies latencies,
+        EntryThrottle throttle,
+        LatencyHistogram latencies,
         CallReadLimiter readLimiter) {
     Runnable prepareCreation(
             Principal principal,
@@ -42,15 +42,13 @@ record CallApi(
         boolean incoming = "incoming".equals(body.getValue("type").stringValue(""));
         principal.requireScope(incoming ? Scope.TRUNK : Scope.COMMANDS);
         long startMicros = getMonotonicMicros();
-        Problem refusal = admission.admitCall(
-                principal.application(),
-                () -> body.getValue("request_id").stringValue(Objects.requireNonNullElse(idempotencyKey, "")),
-                startMicros);
+        Problem refusal = throttle.getCalls().checkRequest(principal.application(), startMicros);
         if (refusal != null) {
             return () -> reply.accept(new Result.Failure<>(refusal));
         }
         Command command = CommandJson.parseCreation(body, idempotencyKey);
-        Consumer<Result<CommandResult>> renderer = createTimedRenderer(command, startMicros, reply);
+        Consumer<Result<CommandResult>> renderer =
+                createTimedRenderer(principal, throttle.getCalls(), command, startMicros, reply);
         ShardRequest request = ShardRequest.ofCreation(principal.application(), command);
         return () -> core.executeInline(() -> requests.submitCommand(request, renderer));
     }
@@ -62,13 +60,16 @@ record CallApi(
             @Nullable String idempotencyKey,
             Consumer<Result<Supplier<byte[]>>> reply) {
         principal.requireScope(Scope.COMMANDS);
-        Command command = CommandJson.parseCommand(body, idempotencyKey);
         long startMicros = getMonotonicMicros();
-        Problem refusal = admission.admitCommand(principal.application(), command.getType(), startMicros);
+        Problem refusal = "hangup".equals(body.getValue("type").stringValue(""))
+                ? null
+                : throttle.getCommands().checkRequest(principal.application(), startMicros);
         if (refusal != null) {
             return () -> reply.accept(new Result.Failure<>(refusal));
         }
-        Consumer<Result<CommandResult>> renderer = createTimedRenderer(command, startMicros, reply);
+        Command command = CommandJson.parseCommand(body, idempotencyKey);
+        Consumer<Result<CommandResult>> renderer =
+                createTimedRenderer(principal, throttle.getCommands(), command, startMicros, reply);
         ShardRequest request = ShardRequest.ofCommand(principal.application(), callId, command);
         return () -> core.executeInline(() -> requests.submitCommand(request, renderer));
     }
@@ -92,10 +93,15 @@ record CallApi(
     }
 
     private Consumer<Result<CommandResult>> createTimedRenderer(
-            Command command, long startMicros, Consumer<Result<Supplier<byte[]>>> reply) {
-
+            Principal principal,
+            EntryThrottle.Requests throttled,
+            Command command,
+            long startMicros,
+            Consumer<Result<Supplier<byte[]>>> reply) {
         return result -> {
-            latencies.recordReply(result, getMonotonicMicros() - startMicros);
+            long nowMicros = getMonotonicMicros();
+            latencies.recordDuration(nowMicros - startMicros, 1);
+            throttled.recordResult(principal.application(), result, nowMicros);
             reply.accept(result.map(value -> () -> CommandJson.renderResult(command.getRequestId(), value)));
         };
     }

@@ -5,12 +5,12 @@ import io.callswitch.protocol.ErrorCode;
 import io.callswitch.protocol.ProblemException;
 import io.callswitch.protocol.Result;
 import io.callswitch.protocol.proto.Scope;
+import io.callswitch.runtime.LatencyHistogram;
 import io.callswitch.runtime.Scheduler;
 import io.callswitch.server.auth.ApplicationQuotas;
 import io.callswitch.server.http.Exchange;
 import io.callswitch.server.http.Router;
 import io.callswitch.shard.CallRequests;
-import io.callswitch.shard.admission.Admission;
 import io.netty.handler.codec.http.HttpMethod;
 import java.util.List;
 import java.util.Map;
@@ -26,13 +26,8 @@ public final class CommandRoutes {
     private final ApplicationQuotas quotas;
     private final Map<Scheduler, CommandSocket.Batches> batches = new ConcurrentHashMap<>();
 
-    public CommandRoutes(
-            Scheduler core,
-            CallRequests requests,
-            Admission admission,
-            ApplicationQuotas quotas,
-            CommandLatencies latencies) {
-        this.api = new CallApi(core, requests, admission, latencies, new CallReadLimiter(core));
+    public CommandRoutes(Scheduler core, CallRequests requests, ApplicationQuotas quotas, LatencyHistogram latencies) {
+        this.api = new CallApi(core, requests, requests.getLoad().getThrottle(), latencies, new CallReadLimiter(core));
         this.quotas = quotas;
     }
 

@@ -106,6 +106,10 @@ public final class JoinCoordinator {
         return true;
     }
 
+    public int getRunningJoinCount() {
+        return runningJoins.size();
+    }
+
     public void startJoin(RequestTask task) {
         if (runningJoins.size() >= node.settings().limits().queuedTaskCount()) {
             refuseTask(task);
@@ -252,7 +256,6 @@ public final class JoinCoordinator {
 
         /** If a signal that the join waits for is behind its own lock, the join times out, and its retry follows that signal. */
         private boolean waitBeforeRelease(WireCall addressed, Vote reply) {
-            task.recordRun();
             return reply instanceof Prepared prepared
                     && (releaseWaits.waitBeforeCommand(addressed, addressed, task, this)
                             || releaseWaits.waitBeforeCommand(addressed, wrapSource(prepared), task, this));

@@ -70,6 +70,10 @@ public final class TaskQueue {
         requestRun();
     }
 
+    public int getLength() {
+        return tasks.size();
+    }
+
     public boolean isClosed() {
         return closed;
     }

@@ -1,0 +1,154 @@
+package io.callswitch.shard.admission;
+
+import io.callswitch.protocol.ClusterView;
+import io.callswitch.protocol.Sites;
+import io.callswitch.protocol.proto.ClusterNode;
+import io.callswitch.protocol.proto.Role;
+import io.callswitch.replication.Replication;
+import io.callswitch.runtime.Environment;
+import io.callswitch.runtime.Metrics;
+import io.callswitch.runtime.Scheduler;
+import io.callswitch.shard.ShardSettings;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.concurrent.atomic.LongAdder;
+
+/**
+ * What a node's core thread measures for the admission of all of its loops, which may read it from any thread. It also has the metrics of
+ * admission.
+ */
+public final class NodeLoad {
+    /** Below this, with every loop on the core thread, a delay is more likely that of a disk, a link or a host's other tenants. */
+    private static final double IDLE_UTILIZATION = 0.5;
+
+    private static final double IDLE_TARGET_FACTOR = 3;
+    private static final double SATURATED_UTILIZATION = 0.85;
+    /** Rounds get this long only while the threads would be nearly full with shorter ones. */
+    private static final int SATURATED_ROUND_FACTOR = 4;
+
+    /** A new process is slow until it has compiled the code of its first traffic, and then catches up by itself. */
+    private static final double COLD_TARGET_FACTOR = 60;
+
+    private static final double COLD_EVENT_COUNT = 25_000;
+
+    /** An event's delay on its way to a gateway includes its owner's, so its target is a multiple of that one's. */
+    private static final double DOWNSTREAM_TARGET = 3;
+
+    private final Scheduler scheduler;
+    private final Replication replication;
+    private final ClusterView cluster;
+    private final long targetMicros;
+    private final DownstreamDelay downstream;
+    private final EntryThrottle throttle = new EntryThrottle();
+    private final List<LoopAdmission> loops = new ArrayList<>();
+    private long sampleMicros;
+    private long busyMicros;
+    private final LongAdder eventCount = new LongAdder();
+    private double utilization;
+    private volatile boolean idle;
+    private volatile boolean saturated;
+    private volatile long quorumRoundTripMicros;
+    private volatile long maxRoundTripMicros;
+
+    public NodeLoad(Environment environment, Replication replication, ClusterView cluster, ShardSettings settings) {
+        this.scheduler = environment.scheduler();
+        this.replication = replication;
+        this.cluster = cluster;
+        targetMicros = Math.max(1, settings.overload().targetDelayMicros());
+        downstream = new DownstreamDelay(environment, replication, cluster);
+        sampleMicros = scheduler.getMonotonicMicros();
+        Metrics metrics = environment.metrics();
+        metrics.registerCounter(
+                "call_requests_shed",
+                "Requests that were refused because of overload.",
+                () -> countCallRefusals()
+                        + throttle.getCommandRefusalCount()
+                        + loops.stream()
+                                .mapToLong(LoopAdmission::getActionRefusalCount)
+                                .sum());
+        metrics.registerCounter(
+                "new_calls_shed", "New calls that were refused because of overload.", this::countCallRefusals);
+        metrics.registerGauge(
+                "queueing_delay_seconds",
+                "How much longer than necessary this node's commits take, or its events take to be delivered.",
+                () -> loops.stream()
+                                .mapToLong(LoopAdmission::getDelayMicros)
+                                .reduce(downstream.getLocalDelayMicros(), Math::max)
+                        / 1e6);
+    }
+
+    public DownstreamDelay getDownstream() {
+        return downstream;
+    }
+
+    public EntryThrottle getThrottle() {
+        return throttle;
+    }
+
+    /** A switch node calls this once a tick. */
+    public void takeSample() {
+        long nowMicros = scheduler.getMonotonicMicros();
+        long previousBusyMicros = busyMicros;
+        busyMicros = scheduler.getBusyMicros();
+        double sample = (double) (busyMicros - previousBusyMicros) / Math.max(1, nowMicros - sampleMicros);
+        utilization += (sample - utilization) / 4;
+        idle = utilization < IDLE_UTILIZATION && scheduler.getChildThreadCount() == 0;
+        saturated = utilization >= SATURATED_UTILIZATION
+                || (scheduler.getChildThreadCount() > 0
+                        && scheduler.getRoundIntervalMicros() / SATURATED_ROUND_FACTOR
+                                >= Math.max(1, scheduler.getMinRoundIntervalMicros()));
+        sampleMicros = nowMicros;
+
+        Sites sites = cluster.getSites();
+        var roundTrips = new LongSummaryStatistics();
+        for (ClusterNode node : cluster.getNodes()) {
+            String nodeId = node.getId();
+            if (node.getRolesList().contains(Role.SWITCH)
+                    && !sites.getSite(nodeId).equals(sites.getLocalSite())
+                    && replication.isReachable(nodeId)) {
+                roundTrips.accept(sites.isDistant(nodeId) ? sites.getRoundTripMicros(nodeId) : 0);
+            }
+        }
+        // A shard has one voter in each site, so a commit waits for the nearest other site.
+        quorumRoundTripMicros = roundTrips.getCount() == 0 ? 0 : roundTrips.getMin();
+        maxRoundTripMicros = Math.max(0, roundTrips.getMax());
+    }
+
+    void addLoop(LoopAdmission loop) {
+        loops.add(loop);
+    }
+
+    void countEvents(int count) {
+        eventCount.add(count);
+    }
+
+    /** Returns {@code overload_delay}, or more while the process is cold. */
+    private double getTargetMicros() {
+        return targetMicros * (1 + COLD_TARGET_FACTOR * StrictMath.exp(-eventCount.sum() / COLD_EVENT_COUNT));
+    }
+
+    /** Returns the target for this node's own commits. */
+    double getOwnTargetMicros() {
+        return getTargetMicros() * (idle ? IDLE_TARGET_FACTOR : 1);
+    }
+
+    boolean isSaturated() {
+        return saturated;
+    }
+
+    long getQuorumRoundTripMicros() {
+        return quorumRoundTripMicros;
+    }
+
+    /** Returns that delay as a multiple of its target. The loss of a site lengthens an event's path by up to one round trip. */
+    double getRelativeDownstreamDelay() {
+        return Math.max(0, downstream.getClusterDelayMicros() - maxRoundTripMicros)
+                / (DOWNSTREAM_TARGET * getTargetMicros());
+    }
+
+    private long countCallRefusals() {
+        return throttle.getCallRefusalCount()
+                + loops.stream().mapToLong(LoopAdmission::getCallRefusalCount).sum();
+    }
+}
