@@ -205,16 +205,42 @@ tests:
               description: The node rebuilds its replicas by itself. Check its disk; a restart clears the alert.
   - interval: 1m
     input_series:
-      - {series: 'callswitch_trunk_timeouts_total{job="callswitch", instance="failing"}', values: 0x12 1x8}
-      - {series: 'callswitch_trunk_timeouts_total{job="callswitch", instance="healthy"}', values: 0x20}
+      - {series: 'callswitch_trunk_lost_legs_total{trunk="killed", instance="a"}', values: 0x12 20x8}
+      - {series: 'callswitch_trunk_lost_legs_total{trunk="healthy", instance="a"}', values: 0x20}
+      - {series: 'callswitch_trunk_exits_total{trunk="killed", instance="a"}', values: 0x12 1x8}
+      - {series: 'callswitch_trunk_timeouts_total{trunk="killed", instance="a"}', values: 0x20}
+      - {series: 'callswitch_trunk_instances{trunk="killed", state="active", instance="a"}', values: 1x12 0x8}
+      - {series: 'callswitch_trunk_instances{trunk="paused", state="unreachable", instance="a"}', values: 0x12 1x8}
+      - {series: 'callswitch_trunk_instances{trunk="relayed", state="active", instance="a"}', values: 0x20}
+      - {series: 'callswitch_trunk_instances{trunk="relayed", state="active", instance="b"}', values: 1x20}
+      - {series: 'callswitch_trunk_instances{trunk="relayed", state="unreachable", instance="a"}', values: 1x20}
+      - {series: 'callswitch_trunk_instances{trunk="relayed", state="unreachable", instance="b"}', values: 0x20}
     alert_rule_test:
       - alertname: CallswitchTrunkLost
         eval_time: 15m
         exp_alerts:
-          - exp_labels: {severity: critical}
+          - exp_labels: {severity: critical, trunk: killed}
             exp_annotations:
-              summary: A trunk timed out, and its legs were ended.
-              description: Check the trunk's process and network.
+              summary: Legs of trunk killed have ended with trunk_lost.
+              description: An instance died, restarted or timed out. Run callswitch trunks, and check its process and network.
+      - alertname: CallswitchTrunkDown
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: {severity: critical, trunk: killed}
+            exp_annotations:
+              summary: Trunk killed has no instance that takes new calls.
+              description: Start one. If the trunk is no longer used, run callswitch remove-trunk.
+      - alertname: CallswitchTrunkInstanceLost
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: {severity: warning, trunk: killed}
+            exp_annotations:
+              summary: An instance of trunk killed is unreachable, or has ended without a drain.
+              description: Run callswitch trunks, and check that instance's process and network.
+          - exp_labels: {severity: warning, trunk: paused}
+            exp_annotations:
+              summary: An instance of trunk paused is unreachable, or has ended without a drain.
+              description: Run callswitch trunks, and check that instance's process and network.
   - interval: 1m
     input_series:
       - {series: 'callswitch_clock_skew_seconds{job="callswitch", instance="failing"}', values: -0.5+0x20}

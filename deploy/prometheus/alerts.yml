@@ -140,11 +140,26 @@ groups:
           summary: "{{ $labels.instance }} keeps over 100 MiB of quarantined data."
           description: Once every node is online, delete it as docs/operators/operations.md describes. The node never does.
       - alert: CallswitchTrunkLost
-        expr: sum(increase(callswitch_trunk_timeouts_total[5m])) > 0
+        expr: sum by (trunk) (increase(callswitch_trunk_lost_legs_total[5m])) > 0
         labels: {severity: critical}
         annotations:
-          summary: "A trunk timed out, and its legs were ended."
-          description: Check the trunk's process and network.
+          summary: "Legs of trunk {{ $labels.trunk }} have ended with trunk_lost."
+          description: An instance died, restarted or timed out. Run callswitch trunks, and check its process and network.
+      - alert: CallswitchTrunkDown
+        expr: max by (trunk) (callswitch_trunk_instances{state="active"}) == 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "Trunk {{ $labels.trunk }} has no instance that takes new calls."
+          description: Start one. If the trunk is no longer used, run callswitch remove-trunk.
+      - alert: CallswitchTrunkInstanceLost
+        expr: >-
+          sum by (trunk) (increase(callswitch_trunk_exits_total[5m]) + increase(callswitch_trunk_timeouts_total[5m])) > 0
+          or min by (trunk) (callswitch_trunk_instances{state="unreachable"}) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "An instance of trunk {{ $labels.trunk }} is unreachable, or has ended without a drain."
+          description: Run callswitch trunks, and check that instance's process and network.
       - alert: CallswitchClockSkew
         expr: abs(callswitch_clock_skew_seconds) > 0.1
         for: 5m

@@ -365,6 +365,31 @@ test("a setting changes, and an invalid change is refused", async () => {
   assert.equal(settings.find(({ name }) => name === parameters.name)?.value, "36h");
 });
 
+test("a command may name a trunk only between its addition and its removal", async () => {
+  const parameters = { trunk: "carrier-a" };
+  const originate = (expectedStatus: number) =>
+    http.sendRequest<{ code?: string }>("createCall", {
+      body: { request_id: crypto.randomUUID(), type: "originate", to: "100", trunk: parameters.trunk },
+      expectedStatus,
+    });
+  assert.equal((await originate(404)).code, "trunk_not_found");
+  await http.sendRequest("addTrunk", { parameters: { trunk: "manual" }, expectedStatus: 400 });
+  await http.sendRequest("addTrunk", { parameters });
+  await originate(200);
+
+  const { trunks } = await http.sendRequest<api.TrunkList>("listTrunks");
+  assert.deepEqual(
+    trunks.map(({ name, status, instances }) => [name, status, instances.length]),
+    [
+      ["carrier-a", "offline", 0],
+      ["simulator", "online", 1],
+    ],
+  );
+  await http.sendRequest("removeTrunk", { parameters });
+  await http.sendRequest("removeTrunk", { parameters, expectedStatus: 404 });
+  await originate(404);
+});
+
 test("each operation requires the documented scopes", async () => {
   for (const scope of ["events", "commands", "trunk", "metrics"]) {
     const body = { application: "crm", scopes: [scope] };

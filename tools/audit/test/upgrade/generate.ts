@@ -53,6 +53,7 @@ async function writeFixture(archivePath: string): Promise<void> {
   await cluster.start("--shards=6", "--set=cluster_settings.event_retention=1s", ...SMALL_SIZE_OPTIONS);
   const router = await operator.createApplication(["commands", "trunk", "events"], "router");
   const billing = await operator.createApplication(["events"], "billing");
+  await runCli("add-trunk", "carrier", "--cluster", cluster.directory);
   const script = new CallScript(router.useNode("switch-2"), "router", getTimeMs);
   await expireFirstEvents(script, router);
   await runCli("config", "event_retention", "24h", "--cluster", cluster.directory);

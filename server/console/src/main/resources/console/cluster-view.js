@@ -6,6 +6,7 @@ import { estimateQuantileMs, parseMetrics } from "./metrics.js";
 import { NodeTable } from "./node-table.js";
 import { renderSites } from "./site-table.js";
 import { TimeChart } from "./time-chart.js";
+import { renderTrunks } from "./trunk-table.js";
 
 /** @typedef {{timeMs: number, metrics: import("./metrics.js").Metrics}} Scrape */
 
@@ -32,12 +33,15 @@ export function createClusterView() {
   async function refreshStatus() {
     /** @type {ClusterStatus} */
     const status = await sendRequest("GET", "/v1/cluster");
+    // A token without the scope admin or metrics may read the status, but not the trunks.
+    const { trunks } = await sendRequest("GET", "/v1/trunks").catch(() => ({ trunks: [] }));
     const warnings = status.warnings.map((text) => createElement("p", { class: "notice warning" }, text));
     updateChildren(
       summary,
       renderFigures(status, await countOfflineCalls(status)),
       ...warnings,
       ...renderSites(status),
+      ...renderTrunks(trunks),
     );
     nodeTable.showStatus(status);
   }

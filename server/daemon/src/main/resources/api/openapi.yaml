@@ -561,6 +561,41 @@ paths:
           description: The change is saved.
           content: {application/json: {schema: {$ref: '#/components/schemas/Setting'}}}
         default: {$ref: '#/components/responses/Problem'}
+  /v1/trunks:
+    get:
+      operationId: listTrunks
+      summary: List the trunks and their instances
+      tags: [administration]
+      security: [{token: [admin]}, {token: [metrics]}]
+      responses:
+        '200':
+          description: The trunks that were added or have connected, as the reachable switch nodes see them.
+          content: {application/json: {schema: {$ref: '#/components/schemas/TrunkList'}}}
+        default: {$ref: '#/components/responses/Problem'}
+  /v1/trunks/{trunk}:
+    parameters:
+      - {name: trunk, in: path, required: true, schema: {type: string}}
+    put:
+      operationId: addTrunk
+      summary: Let commands name a trunk that has not connected yet
+      tags: [administration]
+      security: [{token: [admin]}]
+      responses:
+        '200':
+          description: The trunk is in the list.
+          content: {application/json: {schema: {$ref: '#/components/schemas/TrunkChange'}}}
+        default: {$ref: '#/components/responses/Problem'}
+    delete:
+      operationId: removeTrunk
+      summary: Forget a trunk that has stopped
+      description: Its key stays valid, and it is added again if it connects.
+      tags: [administration]
+      security: [{token: [admin]}]
+      responses:
+        '200':
+          description: The trunk is removed.
+          content: {application/json: {schema: {$ref: '#/components/schemas/TrunkChange'}}}
+        default: {$ref: '#/components/responses/Problem'}
   /v1/tokens:
     get:
       operationId: listTokens

@@ -111,6 +111,44 @@ Health:
     degraded:
       description: Present in `/healthz` while the gateway is much slower than the others, so that consumers should leave it.
       type: boolean
+TrunkInstance:
+  description: One process of a trunk. Its figures are those of its last heartbeat, and 0 for a process of release 0.3.0.
+  type: object
+  required: [id, name, site, status, leg_count, unconfirmed_leg_count, signal_count, linked_node_count, uptime_seconds, silence_ms]
+  properties:
+    id: {type: string, description: The `trunk_instance` of an `incoming` command.}
+    name: {type: string, description: 'Its `instance_name`, or empty.'}
+    site: {type: string}
+    status: {type: string, enum: [active, draining, unreachable]}
+    leg_count: {type: integer}
+    unconfirmed_leg_count: {type: integer, description: The legs that have a signal which is not saved yet.}
+    signal_count: {type: integer, description: Its saved signals.}
+    linked_node_count: {type: integer, description: The switch nodes that reach it without a relay.}
+    uptime_seconds: {type: integer}
+    silence_ms: {type: integer, description: The time since any node had a message from it.}
+TrunkStatus:
+  type: object
+  required: [name, status, lost_leg_count, adopted_leg_count, instances]
+  properties:
+    name: {type: string}
+    status:
+      description: '`partial` has an active and an unreachable instance. `draining` and `offline` have no active one.'
+      type: string
+      enum: [online, partial, draining, offline]
+    lost_leg_count: {type: integer, description: The legs that ended with `trunk_lost` since their owners started.}
+    adopted_leg_count: {type: integer, description: The legs that changed their instance since their owners started.}
+    instances: {type: array, items: {$ref: '#/components/schemas/TrunkInstance'}}
+TrunkList:
+  type: object
+  required: [trunks]
+  properties:
+    trunks: {type: array, items: {$ref: '#/components/schemas/TrunkStatus'}}
+TrunkChange:
+  type: object
+  required: [name, result]
+  properties:
+    name: {type: string}
+    result: {type: string, enum: [added, removed]}
 TokenDefinition:
   type: object
   required: [application, scopes]

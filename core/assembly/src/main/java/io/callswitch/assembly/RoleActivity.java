@@ -3,6 +3,7 @@ package io.callswitch.assembly;
 import io.callswitch.controller.NodeActivity;
 import io.callswitch.delivery.Gateway;
 import io.callswitch.feed.FeedReplica;
+import io.callswitch.protocol.proto.TrunkReport;
 import io.callswitch.runtime.DiskBudget;
 import io.callswitch.shard.ShardHost;
 import java.util.ArrayList;
@@ -69,6 +70,11 @@ record RoleActivity(
     @Override
     public long getTrunkDelayMicros() {
         return shards == null ? 0 : shards.getDelayMicros();
+    }
+
+    @Override
+    public List<TrunkReport> listTrunks() {
+        return shards == null ? List.of() : shards.listTrunks();
     }
 
     @Override

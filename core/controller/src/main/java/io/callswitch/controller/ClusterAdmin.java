@@ -166,6 +166,16 @@ public final class ClusterAdmin {
         changeState(state -> computeTokenRevocation(state, tokenId), Completion.IMMEDIATE, callback);
     }
 
+    /** Lets commands name a trunk that has not connected yet. */
+    public void addTrunk(String name, Consumer<Result<Long>> callback) {
+        changeState(state -> TrunkRegistry.computeAddition(state, List.of(name)), Completion.IMMEDIATE, callback);
+    }
+
+    /** A trunk that still runs is added again. */
+    public void removeTrunk(String name, Consumer<Result<Long>> callback) {
+        changeState(state -> TrunkRegistry.computeRemoval(state, name), Completion.IMMEDIATE, callback);
+    }
+
     private static ControllerChange.Builder computeTokenAddition(ControllerState state, TokenRecord token) {
         if (state.getTokensList().contains(token)) {
             return ControllerChange.newBuilder();

@@ -24,11 +24,12 @@ import org.jspecify.annotations.Nullable;
  *
  * @param sites those that an operator has named
  * @param offlineShardCount the shards that no reachable, online node owns
- * @param publicWarnings the part of {@code warnings} that cannot name an application or a subscription
+ * @param publicWarnings the part of {@code warnings} that cannot name an application, a subscription or a trunk
  */
 public record ClusterStatus(
         List<NodeStatus> nodes,
         List<SiteStatus> sites,
+        List<TrunkStatus> trunks,
         int shardCount,
         int offlineShardCount,
         @Nullable String controllerLeaderId,
@@ -64,9 +65,11 @@ public record ClusterStatus(
                         describeLeaderlessGroups(topology, leaders.keySet(), reports))
                 .flatMap(warnings -> warnings)
                 .toList();
+        List<TrunkStatus> trunks = TrunkStatus.listTrunks(state, reports.values());
         return new ClusterStatus(
                 nodes,
                 sites,
+                trunks,
                 shardCount,
                 Math.min(
                         shardCount,
@@ -83,9 +86,11 @@ public record ClusterStatus(
                         .orElse(0),
                 activeFormat,
                 state.getVersion(),
-                Stream.concat(
+                Stream.of(
                                 publicWarnings.stream(),
+                                trunks.stream().flatMap(TrunkStatus::listWarnings),
                                 reports.values().stream().flatMap(report -> report.getWarningsList().stream()))
+                        .flatMap(warnings -> warnings)
                         .distinct()
                         .toList(),
                 publicWarnings);

@@ -25,6 +25,7 @@ import io.callswitch.runtime.Network;
 import io.callswitch.storage.Storage;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 
 /** One node's part in cluster management: its view of the members, and the work that follows from that view. */
 public final class Controller implements ClusterView {
@@ -43,6 +44,7 @@ public final class Controller implements ClusterView {
     private final LocalAvailability local;
     private final MemberMonitor monitor;
     private final ActiveFormat activeFormat;
+    private final TrunkRegistry trunks;
     private final ClusterAdmin admin;
     private final TokenLoader tokenLoader;
     private final ClusterRecovery recovery;
@@ -106,6 +108,7 @@ public final class Controller implements ClusterView {
                 () -> changeListeners.forEach(Runnable::run));
         monitor = new MemberMonitor(replication, replica, submitter, collector, settings, clusterSettings, sites);
         activeFormat = new ActiveFormat(environment.network().getFormats(), replica, submitter, collector);
+        trunks = new TrunkRegistry(environment, replica, submitter);
         admin = new ClusterAdmin(
                 environment, replica, submitter, collector, settings, this::getShardCount, ChangePrecondition.NONE);
     }
@@ -242,6 +245,11 @@ public final class Controller implements ClusterView {
     }
 
     @Override
+    public Set<String> getTrunkNames() {
+        return trunks.getNames();
+    }
+
+    @Override
     public Sites getSites() {
         return sites.getSites();
     }
@@ -321,6 +329,7 @@ public final class Controller implements ClusterView {
                         environment.nodeId(), environment.network().getFormats()))
                 .addAllSiteDependencies(sites.listDependencies())
                 .addAllSettingSeeds(clusterSettings.encodeLocalSeeds())
+                .addAllTrunks(activity.listTrunks())
                 .setCallCount(activity.getCallCount())
                 .setRecoveringShardCount(activity.getRecoveringShardCount())
                 .setConsumerCount(activity.getConsumerCount())
@@ -389,6 +398,9 @@ public final class Controller implements ClusterView {
         collector.onTick(nowMicros);
         recovery.onTick(nowMicros);
         monitor.onTick(nowMicros, isOnline());
+        if (hasCurrentState()) {
+            trunks.addConnectedTrunks(activity, nodes.size());
+        }
         if (environment.nodeId().equals(replication.getLeaderId(Groups.CONTROLLER))) {
             clusterSettings.seedMissingValues(replication::isReachable);
             activeFormat.raiseIfSupported(nowMicros);

@@ -39,6 +39,7 @@ final class ControllerReplica {
                 state.toBuilder().setVersion(state.getVersion() + 1).clearTokens();
         result.clearSettings()
                 .addAllSettings(SettingsRegistry.mergeValues(state.getSettingsList(), change.getSettingsList()));
+        result.clearTrunks().addAllTrunks(TrunkRegistry.applyChange(state, change));
         result.setActiveFormat(Math.max(state.getActiveFormat(), change.getActiveFormat()));
         if (change.hasTopology()) {
             result.setTopology(change.getTopology());

@@ -1,5 +1,6 @@
 package io.callswitch.controller;
 
+import io.callswitch.protocol.proto.TrunkReport;
 import java.util.List;
 
 /** What the node's roles are serving, for its reports. */
@@ -46,6 +47,10 @@ public interface NodeActivity {
     /** Returns how long a trunk's message and its answer take, or 0 if the node has no trunk. */
     default long getTrunkDelayMicros() {
         return 0;
+    }
+
+    default List<TrunkReport> listTrunks() {
+        return List.of();
     }
 
     /** Returns the conditions that an operator should act on. */

@@ -2,6 +2,7 @@ package io.callswitch.protocol;
 
 import io.callswitch.protocol.proto.ClusterNode;
 import java.util.List;
+import java.util.Set;
 
 /** What one node knows of the controller's state. It stays available while the controller is down. */
 public interface ClusterView {
@@ -19,6 +20,11 @@ public interface ClusterView {
     /** Returns whether {@link #getSettings} is seeded and follows the controller's leader. Until then, no data may expire by those settings. */
     default boolean hasCurrentSettings() {
         return false;
+    }
+
+    /** Returns the trunks that were added or have connected. Any thread may call this. */
+    default Set<String> getTrunkNames() {
+        return Set.of();
     }
 
     /** Returns the members, lowest node id first. Empty until a node with an empty disk has caught up. */

@@ -2,6 +2,7 @@ package io.callswitch.shard;
 
 import io.callswitch.protocol.CallIds;
 import io.callswitch.protocol.ClusterView;
+import io.callswitch.protocol.proto.TrunkReport;
 import io.callswitch.replication.ReplicatedLog;
 import io.callswitch.replication.Replication;
 import io.callswitch.replication.StateMachine;
@@ -68,7 +69,7 @@ public final class ShardHost implements StateMachine.Factory {
         this.load = requests.getLoad();
         this.tickMicros = settings.tickMicros();
         this.networks = new LoopNetworks(environment);
-        this.trunkStatistics = new TrunkStatistics(environment.metrics());
+        this.trunkStatistics = new TrunkStatistics(environment);
         List<Scheduler> schedulers = environment.scheduler().createChildLoops("shards");
         networks.registerSplitter(
                 TrunkEndpoint.CHANNEL,
@@ -131,6 +132,10 @@ public final class ShardHost implements StateMachine.Factory {
     /** Returns the number of active calls in the shards that this node leads. */
     public long getOwnedCallCount() {
         return sumFigures(Figures::ownedCallCount);
+    }
+
+    public List<TrunkReport> listTrunks() {
+        return trunkStatistics.listReports();
     }
 
     /** Returns the number of led shards that do not serve until they are reconciled with the feed. */

@@ -159,7 +159,7 @@ final class LegController {
     private void completeAdoption(TrunkLeg leg, LegTransfer transfer, Directive grant) {
         long nowMicros = scheduler.getMonotonicMicros();
         sender.removeLeg(leg);
-        leg.completeAdoption(grant);
+        leg.finishTransfer(grant);
         if (leg.getDirective() == null) {
             leg.applyDirective(grant, toClusterMicros(leg, nowMicros), nowMicros);
         }

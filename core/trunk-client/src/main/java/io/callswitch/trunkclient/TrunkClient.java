@@ -14,6 +14,7 @@ import io.callswitch.runtime.Messages;
 import io.callswitch.runtime.Network;
 import io.callswitch.runtime.Scheduler;
 import java.util.Collection;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,6 +22,13 @@ import org.jspecify.annotations.Nullable;
  * runs on {@code scheduler}.
  */
 public final class TrunkClient {
+    public static final long DRAIN_INTERVAL_MICROS = 20_000;
+
+    /** At most 5,000 legs a second, each of which costs its shard one entry. A slow cluster gets fewer. */
+    private static final int MAX_HANDOFFS_PER_STEP = 100;
+
+    private static final int MAX_HANDOFFS_IN_FLIGHT = 1_000;
+
     /** Two and a half heartbeat intervals. */
     private static final long SILENCE_MICROS = 2_500_000;
 
@@ -118,6 +126,23 @@ public final class TrunkClient {
         if (state == InstanceStatus.State.ACTIVE) {
             changeState(InstanceStatus.State.DRAINING);
         }
+    }
+
+    /**
+     * One step of a drain by handoffs, to be repeated every {@link #DRAIN_INTERVAL_MICROS}. It passes some legs to {@code handOff},
+     * which calls {@link #tryHandOffLeg}, and returns the result of {@link #tryStop}.
+     */
+    public boolean drainLegs(Consumer<TrunkLeg> handOff) {
+        drain();
+        if (canHandOff()) {
+            getLegs().stream()
+                    .filter(TrunkLeg::canHandOff)
+                    .limit(Math.clamp(
+                            MAX_HANDOFFS_IN_FLIGHT - sender.getUnconfirmedLegs().size(), 0, MAX_HANDOFFS_PER_STEP))
+                    .toList()
+                    .forEach(handOff);
+        }
+        return tryStop();
     }
 
     /**

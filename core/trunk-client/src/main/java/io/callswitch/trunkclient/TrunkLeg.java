@@ -185,7 +185,7 @@ public final class TrunkLeg {
     }
 
     /** Ends the transfer with {@code grant}, a directive of the leg's epoch. Signals continue after the last saved one. */
-    void completeAdoption(Directive grant) {
+    void finishTransfer(Directive grant) {
         if (directive == null) {
             omittedSignalSequence = grant.getLastSignalSequence();
         }

@@ -65,6 +65,20 @@ public final class Administration {
         return sendChange(query -> client.sendRequest("DELETE", formatNodePath(nodeId) + query, null));
     }
 
+    public CompletableFuture<JsonNode> listTrunks() {
+        return client.sendRequest("GET", "/v1/trunks", null);
+    }
+
+    /** Lets commands name a trunk that has not connected yet. */
+    public CompletableFuture<JsonNode> addTrunk(String name) {
+        return client.sendRequest("PUT", Paths.formatResource("trunks", name), null);
+    }
+
+    /** Forgets a trunk that has stopped for good. Its key stays valid. */
+    public CompletableFuture<JsonNode> removeTrunk(String name) {
+        return client.sendRequest("DELETE", Paths.formatResource("trunks", name), null);
+    }
+
     public CompletableFuture<JsonNode> listSettings() {
         return client.sendRequest("GET", "/v1/settings", null);
     }

@@ -226,6 +226,13 @@ final class FaultInjector {
                 new Outcome(
                         measureMicros(() -> clock.sleepUntil(RunClock.toMicros(fault.atSeconds() + fault.seconds()))),
                         0);
+            case DUPLICATE_TRUNK -> new Outcome(measureMicros(traffic.getTrunkFaults()::duplicateInstances), 0);
+            case RESTART_TRUNK -> new Outcome(measureMicros(traffic.getTrunkFaults()::restartInstances), 0);
+            case PAUSE_TRUNK ->
+                new Outcome(measureMicros(() -> traffic.getTrunkFaults().pauseInstances(fault.seconds())), 0);
+            case CUT_TRUNK ->
+                new Outcome(measureMicros(() -> traffic.getTrunkFaults().cutInstances(fault.seconds())), 0);
+            case KILL_TRUNK -> new Outcome(0, measureMicros(traffic.getTrunkFaults()::killInstances));
             case PAUSE_CONSUMERS -> consumerFaults.pauseConsumers(fault);
             case CONNECT_CONSUMERS -> consumerFaults.connectConsumers(fault);
             case STOP_CONSUMERS -> consumerFaults.stopConsumers(fault);

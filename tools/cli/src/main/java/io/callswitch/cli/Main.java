@@ -18,12 +18,14 @@ import io.callswitch.cli.cluster.NodeCommand;
 import io.callswitch.cli.cluster.PhonesCommand;
 import io.callswitch.cli.cluster.RecoverCommand;
 import io.callswitch.cli.cluster.RemoveNodeCommand;
+import io.callswitch.cli.cluster.RemoveTrunkCommand;
 import io.callswitch.cli.cluster.RenewCertificatesCommand;
 import io.callswitch.cli.cluster.RestoreCommand;
 import io.callswitch.cli.cluster.SetHostsCommand;
 import io.callswitch.cli.cluster.SetSitesCommand;
 import io.callswitch.cli.cluster.StatusCommand;
 import io.callswitch.cli.cluster.TokenCommand;
+import io.callswitch.cli.cluster.TrunksCommand;
 import io.callswitch.cli.cluster.UndrainCommand;
 import io.callswitch.cli.cluster.UpCommand;
 import io.callswitch.cli.support.CommandException;
@@ -71,6 +73,8 @@ public final class Main {
             RemoveNodeCommand.class,
             SetHostsCommand.class,
             AddTrunkCommand.class,
+            TrunksCommand.class,
+            RemoveTrunkCommand.class,
             RenewCertificatesCommand.class,
             RecoverCommand.class,
             BackupCommand.class,

@@ -12,11 +12,13 @@ import java.util.List;
 /** A trunk's thread and its connections to every switch node. An exception that escapes a task ends the process. */
 public final class TrunkRuntime implements AutoCloseable {
     private final FileReloader reloader = new FileReloader();
+    private final TrunkConfig config;
     private final EventLoopScheduler scheduler;
     private final PeerNetwork network;
     private final List<String> switchNodeIds;
 
     TrunkRuntime(TrunkConfig config, long cycleIntervalMicros) {
+        this.config = config;
         scheduler = ClientSchedulers.startScheduler(Trunks.toPeerId(config.trunk()), cycleIntervalMicros);
         network = config.createNetwork(scheduler, reloader);
         switchNodeIds = List.copyOf(config.switchNodes().keySet());
@@ -37,6 +39,11 @@ public final class TrunkRuntime implements AutoCloseable {
     /** Returns the network, which must be used only on {@link #getScheduler}. */
     public Network getNetwork() {
         return network;
+    }
+
+    /** Returns the connections of a further instance on the same thread. To the nodes, it is another process. */
+    public Network createNetwork() {
+        return config.createNetwork(scheduler, reloader);
     }
 
     public List<String> getSwitchNodeIds() {

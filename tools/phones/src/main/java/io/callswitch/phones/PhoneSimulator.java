@@ -37,11 +37,6 @@ public final class PhoneSimulator {
     /** The name of the timer of a hangup. Any other timer has the id of its playback. */
     private static final String HANGUP_TIMER = "hangup";
 
-    private static final long HANDOFF_INTERVAL_MICROS = 20_000;
-
-    /** At most 10,000 phones a second, each of which costs its shard one entry. */
-    private static final int MAX_HANDOFFS_PER_INTERVAL = 200;
-
     /** The monotonic deadlines of each phone's timers, by name. */
     private final Map<String, Map<String, Long>> timersByLegId = new HashMap<>();
 
@@ -100,30 +95,22 @@ public final class PhoneSimulator {
 
     /** Drains this instance and hands its phones to the others. {@code onDone} runs once it has stopped, or no other takes phones. */
     public void handOffPhones(Runnable onDone) {
-        trunk.drain();
-        if (trunk.tryStop() || !trunk.canHandOff()) {
+        if (trunk.drainLegs(this::handOffPhone) || !trunk.canHandOff()) {
             onDone.run();
-            return;
+        } else {
+            scheduler.schedule(TrunkClient.DRAIN_INTERVAL_MICROS, () -> handOffPhones(onDone));
         }
-        trunk.getLegs().stream()
-                .filter(TrunkLeg::canHandOff)
-                .limit(MAX_HANDOFFS_PER_INTERVAL)
-                .toList()
-                .forEach(this::tryHandOffPhone);
-        scheduler.schedule(HANDOFF_INTERVAL_MICROS, () -> handOffPhones(onDone));
     }
 
-    /** Like {@link TrunkClient#tryHandOffLeg}. The state has a line for each timer, with its name and its remaining time. */
-    public boolean tryHandOffPhone(TrunkLeg leg) {
+    /** The state has a line for each timer, with its name and its remaining time. */
+    private void handOffPhone(TrunkLeg leg) {
         long nowMicros = scheduler.getMonotonicMicros();
         String state = timersByLegId.getOrDefault(leg.getLegId(), Map.of()).entrySet().stream()
                 .map(timer -> timer.getKey() + " " + Math.max(0, timer.getValue() - nowMicros))
                 .collect(Collectors.joining("\n"));
-        if (!trunk.tryHandOffLeg(leg, ByteString.copyFromUtf8(state))) {
-            return false;
+        if (trunk.tryHandOffLeg(leg, ByteString.copyFromUtf8(state))) {
+            timersByLegId.remove(leg.getLegId());
         }
-        timersByLegId.remove(leg.getLegId());
-        return true;
     }
 
     private void restoreTimers(TrunkLeg leg, ByteString state) {

@@ -42,11 +42,16 @@ final class Scenario implements AutoCloseable {
     }
 
     Scenario(long seed, ClusterLayout layout) {
+        this(seed, layout, /* restartable= */ false);
+    }
+
+    /** {@code restartable} is as in {@link SimulatedPhones}. */
+    Scenario(long seed, ClusterLayout layout, boolean restartable) {
         simulation = new Simulation(seed);
         cluster = new SimulatedCluster(simulation, layout, SimulationSettings.createSmall());
         network = new ClientNetwork(cluster);
         client = new ApiClient(cluster, network);
-        phones = new SimulatedPhones(cluster, /* restartable= */ false);
+        phones = new SimulatedPhones(cluster, restartable);
         var _ = new SimulatedConsumer(
                 cluster, network, "billing", Filter.getDefaultInstance(), SimulatedConsumer.Mode.OFFSET_ACKS);
         cluster.runUntilReady();

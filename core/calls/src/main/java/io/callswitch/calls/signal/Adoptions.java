@@ -34,7 +34,7 @@ public final class Adoptions {
     /** Returns null if {@code signal} is posted, or is from the instance of {@code leg}. */
     static @Nullable SignalResult checkSender(WireCall call, WireLeg leg, Signal signal, CallContext context) {
         long epoch = leg.getEpoch();
-        if (!signal.getAdoptsLeg() || signal.getEpoch() <= epoch) {
+        if (!signal.getAdoptsLeg() || !exceedsEpoch(signal, epoch)) {
             return checkSender(leg.getInstanceId(), epoch, signal);
         }
         if (!context.canWriteFormat4() || new InstanceKey("", signal.getInstanceId()).isPlaceholder()) {
@@ -54,6 +54,10 @@ public final class Adoptions {
             changes.setAdoption(adoption);
         });
         return new SignalResult.Adopted(transition.build(), leg.getInstance(), epoch);
+    }
+
+    private static boolean exceedsEpoch(Signal adoption, long epoch) {
+        return adoption.getEpoch() > epoch;
     }
 
     /** The same for a signal that cannot adopt its leg, which the instance {@code instanceId} has or had under {@code epoch}. */

@@ -11,6 +11,7 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -105,6 +106,12 @@ public final class ClusterMirror implements ClusterView, LeaderView {
     @Override
     public Sites getSites() {
         return source.getSites();
+    }
+
+    /** The source allows any thread to call this. */
+    @Override
+    public Set<String> getTrunkNames() {
+        return source.getTrunkNames();
     }
 
     @Override

@@ -52,6 +52,13 @@ final class CommandHandler {
         if (outcomes.handleKnownCreation(task)) {
             return;
         }
+        Problem rejection =
+                node.trunks().checkTrunkName(task.getRequest().getCommand().getTrunk());
+        if (rejection != null) {
+            // A newer owner may have run an earlier attempt.
+            proposer.sendLinearizableFailure(task, rejection);
+            return;
+        }
         Problem refusal = quotas.checkCreation(task.getRequest());
         if (refusal != null) {
             task.onRefused(refusal);
@@ -90,7 +97,10 @@ final class CommandHandler {
             return;
         }
         try {
-            if (Commands.isJoin(command)) {
+            Problem rejection = node.trunks().checkTrunkName(command.getTrunk());
+            if (rejection != null) {
+                outcomes.proposeRejection(task, call, rejection);
+            } else if (Commands.isJoin(command)) {
                 startJoin(task, call, command);
             } else {
                 outcomes.proposeSuccess(

@@ -239,7 +239,6 @@ final class Instance {
     InstanceReport createReport() {
         InstanceReport.State liveState = acceptsLegs() ? InstanceReport.State.ACTIVE : InstanceReport.State.DRAINING;
         return InstanceReport.newBuilder()
-                .setTrunk(key.trunk())
                 .setInstanceId(key.id())
                 .setState(isAlive() ? liveState : InstanceReport.State.UNREACHABLE)
                 .setStatus(status)

@@ -4,7 +4,9 @@ import com.google.protobuf.ByteString;
 import io.callswitch.calls.LegDirective;
 import io.callswitch.calls.WireLeg;
 import io.callswitch.protocol.ClusterView;
+import io.callswitch.protocol.ErrorCode;
 import io.callswitch.protocol.InstanceKey;
+import io.callswitch.protocol.Problem;
 import io.callswitch.protocol.Trunks;
 import io.callswitch.protocol.proto.ClusterNode;
 import io.callswitch.protocol.proto.DirectiveAck;
@@ -73,7 +75,7 @@ public final class TrunkEndpoint {
         this.replication = replication;
         this.cluster = cluster;
         this.settings = settings;
-        this.statistics = statistics.createRecorder(loopIndex);
+        this.statistics = statistics.createRecorder(environment.scheduler(), loopIndex);
         this.table = new TrunkTable(cluster, owners, this.statistics);
         this.links = new TrunkLinks(environment, replication);
         this.batches = new DirectiveBatches(environment.scheduler(), settings.resendMicros());
@@ -84,8 +86,8 @@ public final class TrunkEndpoint {
                         .forEach(instance -> links.obtainMessage(instance, 0).setOwnership(owners.getOwnership())));
         var signals = new TrunkSignals(
                 owners::handleAttempt, router, links, settings.limits().pendingRequestBytes());
-        var receiver =
-                new TrunkReceiver(environment, replication, cluster, table, links, signals, batches, reports, owners);
+        var receiver = new TrunkReceiver(
+                environment, replication, cluster, table, links, signals, batches, reports, this.statistics, owners);
         network.registerReceiver(CHANNEL, receiver);
         network.addConnectionListener(receiver);
         environment
@@ -174,11 +176,31 @@ public final class TrunkEndpoint {
         reports.requestProgress(table.obtainInstance(key), request, /* repeated= */ false);
     }
 
+    /** Returns the rejection of a command that names {@code trunkName}, or null. A node that may have missed the addition rejects none. */
+    public @Nullable Problem checkTrunkName(String trunkName) {
+        if (trunkName.isEmpty()
+                || trunkName.equals(Trunks.MANUAL)
+                || trunkName.equals(Trunks.SIMULATOR)
+                || cluster.getTrunkNames().contains(trunkName)
+                || !cluster.hasCurrentSettings()
+                || !network.getFormats().canWriteFormat4()) {
+            return null;
+        }
+        Trunk trunk = table.findTrunk(trunkName);
+        return trunk != null && trunk.getInstances().stream().anyMatch(Instance::isAlive)
+                ? null
+                : new Problem(
+                        ErrorCode.TRUNK_NOT_FOUND,
+                        "Trunk \"" + trunkName
+                                + "\" was never added and has never connected. 'callswitch trunks' lists the trunks.");
+    }
+
     /** Returns whether a command may name the trunk or instance {@code key}. An empty name selects the default trunk. */
     public boolean isAdmitted(InstanceKey key) {
         return (key.trunk().isEmpty() && key.id() == InstanceKey.OLDEST)
                 || key.trunk().equals(Trunks.MANUAL)
                 || table.findInstance(key.trunk().isEmpty() ? new InstanceKey(Trunks.SIMULATOR, key.id()) : key) != null
+                || (key.id() == InstanceKey.OLDEST && cluster.getTrunkNames().contains(key.trunk()))
                 || table.countUnknown() < MAX_UNKNOWN_TRUNK_COUNT;
     }
 
@@ -231,7 +253,7 @@ public final class TrunkEndpoint {
         long elapsedMicros = ++tickCount * settings.tickMicros();
         if (elapsedMicros % ProgressReports.POLL_INTERVAL_MICROS < settings.tickMicros()) {
             table.streamInstances().forEach(reports::pollIfDue);
-            statistics.recordInstances(table);
+            statistics.recordInstances(table, cluster.getTrunkNames());
         }
         for (Trunk trunk : table.getTrunks()) {
             for (Instance instance : trunk.listWithPlaceholders()) {

@@ -27,6 +27,7 @@ record TrunkReceiver(
         TrunkSignals signals,
         DirectiveBatches batches,
         ProgressReports reports,
+        TrunkStatistics.Recorder statistics,
         TrunkEndpoint.Owners owners)
         implements Network.Receiver<TrunkMessage>, Network.ConnectionListener {
     /** The receiver of a relayed heartbeat counts it as new, so a node whose own link has missed two reports relays none. */
@@ -86,6 +87,7 @@ record TrunkReceiver(
         }
         message.getProgressReportsList()
                 .forEach(report -> reports.handleReport(trunk, instance, report, /* direct= */ true));
+        statistics.recordSignals(trunk.name, message.getSignalsCount());
         for (Signal signal : message.getSignalsList()) {
             signals.handleSignal(instance, signal);
         }

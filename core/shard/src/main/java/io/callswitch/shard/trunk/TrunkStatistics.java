@@ -2,169 +2,200 @@ package io.callswitch.shard.trunk;
 
 import io.callswitch.protocol.InstanceKey;
 import io.callswitch.protocol.proto.InstanceReport;
+import io.callswitch.protocol.proto.InstanceReport.State;
 import io.callswitch.protocol.proto.InstanceStatus;
+import io.callswitch.protocol.proto.TrunkReport;
+import io.callswitch.runtime.Environment;
 import io.callswitch.runtime.Metrics;
-import java.util.ArrayList;
+import io.callswitch.runtime.Scheduler;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Function;
 import java.util.function.ToLongFunction;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** What a node's shard loops observe of the trunks, for its metrics and reports. Any thread may use it. */
+/** What a node's shard loops observe of the trunks, for its metrics and reports. */
 public final class TrunkStatistics {
     private static final Logger LOGGER = LoggerFactory.getLogger(TrunkStatistics.class);
+    private static final long RECENT_LOSS_MICROS = 300_000_000;
 
-    /** Bounds the series of the metrics. */
-    private static final int MAX_TRUNK_COUNT = 1024;
+    private final Scheduler coreScheduler;
+    private final Map<String, Figures> figuresByTrunk = new ConcurrentSkipListMap<>();
 
-    private final Map<String, Counters> countersByTrunk = new ConcurrentSkipListMap<>();
-    private volatile List<InstanceReport> instances = List.of();
-
-    public TrunkStatistics(Metrics metrics) {
+    public TrunkStatistics(Environment environment) {
+        coreScheduler = environment.scheduler();
+        Metrics metrics = environment.metrics();
         metrics.register(
                 Metrics.Type.GAUGE,
                 "trunk_instances",
                 "Processes of a trunk, as this node sees them.",
                 List.of("trunk", "state"),
                 this::collectInstances);
-        registerStatus(metrics, "trunk_legs", "Legs of a trunk's reachable instances.", InstanceStatus::getLegCount);
-        registerStatus(
+        registerGauge(metrics, "trunk_legs", "Legs of a trunk's reachable instances.", InstanceStatus::getLegCount);
+        registerGauge(
                 metrics,
                 "trunk_unconfirmed_legs",
-                "Those of them that have an unconfirmed signal.",
+                "Legs of those instances that have an unconfirmed signal.",
                 InstanceStatus::getUnconfirmedLegCount);
+        registerCounter(metrics, "trunk_signals", "Signals that this node received.", figures -> figures.signals.get());
         registerCounter(
                 metrics,
                 "trunk_lost_legs",
                 "Legs that this node ended with the reason trunk_lost.",
-                counters -> counters.lostLegs);
+                figures -> figures.lostLegs.get());
         registerCounter(
                 metrics,
                 "trunk_adopted_legs",
                 "Legs that this node moved to another instance.",
-                counters -> counters.adoptedLegs);
+                figures -> figures.adoptedLegs.get());
         registerCounter(
-                metrics,
-                "trunk_exits",
-                "Instances that died or were replaced without a drain.",
-                counters -> counters.exits);
+                metrics, "trunk_exits", "Instances that ended without a drain.", figures -> figures.exits.get());
         registerCounter(
                 metrics,
                 "trunk_timeouts",
                 "Instances that sent no message within trunk_timeout.",
-                counters -> counters.timeouts);
+                figures -> figures.timeouts.get());
     }
 
-    /** Returns the instances that have sent a heartbeat, and have neither stopped nor been given up. */
-    public List<InstanceReport> listInstances() {
-        return instances;
+    /** Runs on the core thread. */
+    public List<TrunkReport> listReports() {
+        long nowMicros = coreScheduler.getMonotonicMicros();
+        return figuresByTrunk.entrySet().stream()
+                .map(entry -> TrunkReport.newBuilder()
+                        .setName(entry.getKey())
+                        .addAllInstances(entry.getValue().instances)
+                        .setLostLegCount(entry.getValue().lostLegs.get())
+                        .setAdoptedLegCount(entry.getValue().adoptedLegs.get())
+                        .setHasRecentLoss(nowMicros < entry.getValue().recentLossEndMicros)
+                        .build())
+                .toList();
     }
 
-    Recorder createRecorder(int loopIndex) {
-        return new Recorder(loopIndex == 0);
+    Recorder createRecorder(Scheduler loop, int loopIndex) {
+        return new Recorder(loop, loopIndex == 0);
     }
 
     private void collectInstances(Metrics.Samples samples) {
-        List<InstanceReport> current = instances;
-        for (String trunk : countersByTrunk.keySet()) {
-            for (var state : List.of(
-                    InstanceReport.State.ACTIVE, InstanceReport.State.DRAINING, InstanceReport.State.UNREACHABLE)) {
-                long count = current.stream()
-                        .filter(instance -> instance.getState() == state
-                                && instance.getTrunk().equals(trunk))
+        figuresByTrunk.forEach((trunk, figures) -> {
+            for (State state :
+                    figures.expected ? List.of(State.ACTIVE, State.DRAINING, State.UNREACHABLE) : List.<State>of()) {
+                long count = figures.instances.stream()
+                        .filter(instance -> instance.getState() == state)
                         .count();
                 samples.add((double) count, trunk, state.name().toLowerCase(Locale.ROOT));
-            }
-        }
-    }
-
-    private void registerStatus(Metrics metrics, String name, String help, ToLongFunction<InstanceStatus> getValue) {
-        metrics.register(Metrics.Type.GAUGE, name, help, List.of("trunk"), samples -> {
-            List<InstanceReport> current = instances;
-            for (String trunk : countersByTrunk.keySet()) {
-                long sum = current.stream()
-                        .filter(instance -> instance.getState() != InstanceReport.State.UNREACHABLE
-                                && instance.getTrunk().equals(trunk))
-                        .mapToLong(instance -> getValue.applyAsLong(instance.getStatus()))
-                        .sum();
-                samples.add((double) sum, trunk);
             }
         });
     }
 
-    private void registerCounter(Metrics metrics, String name, String help, Function<Counters, AtomicLong> getCounter) {
+    private void registerGauge(Metrics metrics, String name, String help, ToLongFunction<InstanceStatus> getValue) {
+        registerMetric(
+                metrics,
+                Metrics.Type.GAUGE,
+                name,
+                help,
+                figures -> figures.instances.stream()
+                        .filter(instance -> instance.getState() != State.UNREACHABLE)
+                        .mapToLong(instance -> getValue.applyAsLong(instance.getStatus()))
+                        .sum());
+    }
+
+    private void registerCounter(Metrics metrics, String name, String help, ToLongFunction<Figures> getValue) {
+        registerMetric(metrics, Metrics.Type.COUNTER, name, help, getValue);
+    }
+
+    private void registerMetric(
+            Metrics metrics, Metrics.Type type, String name, String help, ToLongFunction<Figures> getValue) {
         metrics.register(
-                Metrics.Type.COUNTER,
+                type,
                 name,
                 help,
                 List.of("trunk"),
-                samples -> countersByTrunk.forEach((trunk, counters) ->
-                        samples.add(getCounter.apply(counters).doubleValue(), trunk)));
+                samples -> figuresByTrunk.forEach(
+                        (trunk, figures) -> samples.add((double) getValue.applyAsLong(figures), trunk)));
     }
 
-    private Counters obtainCounters(String trunk) {
-        Counters counters = countersByTrunk.get(trunk);
-        if (counters != null) {
-            return counters;
-        }
-        return countersByTrunk.size() < MAX_TRUNK_COUNT
-                ? countersByTrunk.computeIfAbsent(trunk, _ -> new Counters())
-                : new Counters();
+    private Figures obtainFigures(String trunk) {
+        return figuresByTrunk.computeIfAbsent(trunk, _ -> new Figures());
     }
 
     /** One loop's access. Every loop observes the instances, so only one records them. */
     public final class Recorder {
+        private final Scheduler loop;
         private final boolean recordsInstances;
 
-        private Recorder(boolean recordsInstances) {
+        private Recorder(Scheduler loop, boolean recordsInstances) {
+            this.loop = loop;
             this.recordsInstances = recordsInstances;
         }
 
         public void recordLostLeg(String trunk) {
-            obtainCounters(trunk).lostLegs.incrementAndGet();
+            recordLoss(trunk).lostLegs.incrementAndGet();
         }
 
         public void recordAdoption(String trunk) {
-            obtainCounters(trunk).adoptedLegs.incrementAndGet();
+            obtainFigures(trunk).adoptedLegs.incrementAndGet();
+        }
+
+        void recordSignals(String trunk, int count) {
+            if (count > 0) {
+                obtainFigures(trunk).signals.addAndGet(count);
+            }
         }
 
         void recordLostInstance(InstanceKey instance, boolean dead) {
             if (recordsInstances) {
-                Counters counters = obtainCounters(instance.trunk());
-                (dead ? counters.exits : counters.timeouts).incrementAndGet();
+                Figures figures = recordLoss(instance.trunk());
+                (dead ? figures.exits : figures.timeouts).incrementAndGet();
                 LOGGER.warn(
-                        "The trunk instance {} {}, and the legs that no other has adopted end",
+                        "The trunk instance {} {}, and its legs that no other has adopted are ended",
                         instance,
                         dead ? "has exited without a drain" : "has timed out");
             }
         }
 
-        void recordInstances(TrunkTable table) {
+        /** An alert sees an increase only in a series that has existed before, so every known trunk has figures. */
+        void recordInstances(TrunkTable table, Set<String> addedNames) {
             if (!recordsInstances) {
                 return;
             }
-            var reports = new ArrayList<InstanceReport>();
-            for (Trunk trunk : table.getTrunks()) {
-                // An alert sees an increase only in a series that has existed before.
-                obtainCounters(trunk.name);
-                trunk.getInstances().stream()
-                        .filter(instance -> instance.hasSentHeartbeat() && !instance.isStopped())
-                        .map(Instance::createReport)
-                        .forEach(reports::add);
-            }
-            instances = List.copyOf(reports);
+            addedNames.forEach(TrunkStatistics.this::obtainFigures);
+            table.getTrunks().forEach(trunk -> obtainFigures(trunk.name));
+            figuresByTrunk.forEach((name, figures) -> {
+                Trunk trunk = table.findTrunk(name);
+                figures.instances = trunk == null
+                        ? List.of()
+                        : trunk.getInstances().stream()
+                                .filter(instance -> instance.hasSentHeartbeat() && !instance.isStopped())
+                                .map(Instance::createReport)
+                                .toList();
+                figures.expected = addedNames.contains(name) || !figures.instances.isEmpty();
+                if (trunk == null && !figures.expected && loop.getMonotonicMicros() > figures.recentLossEndMicros) {
+                    figuresByTrunk.remove(name);
+                }
+            });
+        }
+
+        private Figures recordLoss(String trunk) {
+            Figures figures = obtainFigures(trunk);
+            figures.recentLossEndMicros = loop.getMonotonicMicros() + RECENT_LOSS_MICROS;
+            return figures;
         }
     }
 
-    private static final class Counters {
+    private static final class Figures {
+        final AtomicLong signals = new AtomicLong();
         final AtomicLong lostLegs = new AtomicLong();
         final AtomicLong adoptedLegs = new AtomicLong();
         final AtomicLong exits = new AtomicLong();
         final AtomicLong timeouts = new AtomicLong();
+        volatile List<InstanceReport> instances = List.of();
+        volatile long recentLossEndMicros = Long.MIN_VALUE;
+
+        /** False for a trunk that was removed, whose lack of instances must raise no alert. */
+        volatile boolean expected;
     }
 }

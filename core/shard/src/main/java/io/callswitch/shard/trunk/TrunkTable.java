@@ -92,7 +92,8 @@ final class TrunkTable {
     long countUnknown() {
         return streamInstances().filter(instance -> !instance.hasSentMessage()).count()
                 + getTrunks().stream()
-                        .filter(trunk -> !trunk.oldestPlaceholder.hasSentMessage()
+                        .filter(trunk -> !cluster.getTrunkNames().contains(trunk.name)
+                                && !trunk.oldestPlaceholder.hasSentMessage()
                                 && trunk.getInstances().isEmpty())
                         .count();
     }

@@ -2,9 +2,11 @@ package io.callswitch.server.admin;
 
 import io.callswitch.controller.ChangePrecondition;
 import io.callswitch.controller.ClusterAdmin;
+import io.callswitch.protocol.Result;
 import io.callswitch.runtime.Scheduler;
 import io.callswitch.server.http.Exchange;
 import java.util.OptionalLong;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
 /** Runs a request's change of the cluster under that request's {@link ChangePrecondition}. */
@@ -12,6 +14,20 @@ final class AdminChanges {
     private static final String EXPECTED_VERSION = "expected_version";
 
     private AdminChanges() {}
+
+    /** Responds with {@code body} if {@code operation} succeeds. */
+    static void submitChange(
+            Exchange exchange,
+            Scheduler core,
+            ClusterAdmin admin,
+            BiConsumer<ClusterAdmin, Consumer<Result<Long>>> operation,
+            byte[] body) {
+        submitChange(
+                exchange,
+                core,
+                admin,
+                guarded -> operation.accept(guarded, result -> exchange.respond(result.map(_ -> body))));
+    }
 
     static void submitChange(Exchange exchange, Scheduler core, ClusterAdmin admin, Consumer<ClusterAdmin> change) {
         String version = exchange.getQueryParameter(EXPECTED_VERSION);

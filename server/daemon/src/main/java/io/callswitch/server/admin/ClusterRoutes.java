@@ -26,6 +26,7 @@ public record ClusterRoutes(Scheduler core, ClusterAdmin admin, String clusterId
 
     public void register(Router router) {
         new SiteRoutes(core, admin).register(router);
+        new TrunkRoutes(core, admin).register(router);
         // Any application may read the status, because SDKs find the other nodes in it.
         router.addAuthenticatedRoute(HttpMethod.GET, "/v1/cluster", this::readStatus);
         router.addRoute(
@@ -70,11 +71,7 @@ public record ClusterRoutes(Scheduler core, ClusterAdmin admin, String clusterId
         String nodeId = exchange.getPathParameter(NODE_ID);
         byte[] body = Json.writeObject(
                 generator -> generator.writeStringProperty("id", nodeId).writeStringProperty("result", resultName));
-        AdminChanges.submitChange(
-                exchange,
-                core,
-                admin,
-                guarded -> operation.accept(guarded, result -> exchange.respond(result.map(_ -> body))));
+        AdminChanges.submitChange(exchange, core, admin, operation, body);
     }
 
     private static ClusterNode parseNode(Exchange exchange) {

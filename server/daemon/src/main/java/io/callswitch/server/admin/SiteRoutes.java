@@ -86,10 +86,6 @@ record SiteRoutes(Scheduler core, ClusterAdmin admin) {
     private void changeSites(
             Exchange exchange, BiConsumer<ClusterAdmin, Consumer<Result<Long>>> operation, String resultName) {
         byte[] body = Json.writeObject(generator -> generator.writeStringProperty("result", resultName));
-        AdminChanges.submitChange(
-                exchange,
-                core,
-                admin,
-                guarded -> operation.accept(guarded, result -> exchange.respond(result.map(_ -> body))));
+        AdminChanges.submitChange(exchange, core, admin, operation, body);
     }
 }

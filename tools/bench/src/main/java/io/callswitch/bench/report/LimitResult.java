@@ -64,6 +64,7 @@ public record LimitResult(Limit limit, @Nullable Double value, boolean missed) {
             case SUSTAINED_P99_MS -> streamPresent(faults.map(FaultResult::sustainedP99Ms));
             case RECOVERED_P99_MS -> streamPresent(faults.map(FaultResult::recoveredP99Ms));
             case COMMAND_P99_MS -> faults.mapToDouble(FaultResult::commandP99Ms);
+            case RECOVERY_MS -> faults.mapToDouble(FaultResult::recoveryMs);
             case COMMAND_RECOVERY_MS -> faults.mapToDouble(FaultResult::commandRecoveryMs);
             case CONSUMER_RECOVERY_MS -> faults.mapToDouble(FaultResult::consumerRecoveryMs);
             case GATEWAY_GROWTH_MIB -> faults.mapToDouble(FaultResult::gatewayGrowthMib);

@@ -18,6 +18,7 @@ public final class ActionStatistics {
     private long transferCount;
     private long failureCount;
     private long redundantHangupCount;
+    private long lostActionCount;
     private long skippedActivityCount;
 
     void recordAction(long schedulingDelayMicros, boolean transfer) {
@@ -39,6 +40,16 @@ public final class ActionStatistics {
         redundantHangupCount++;
     }
 
+    /** Counts actions of sessions whose legs were lost with a killed trunk instance. */
+    void recordLostActions(long count) {
+        lostActionCount += count;
+    }
+
+    void recordLostCommand(boolean transfer) {
+        lostActionCount++;
+        transferCount -= transfer ? 1 : 0;
+    }
+
     void recordSkippedActivity() {
         skippedActivityCount++;
     }
@@ -57,13 +68,17 @@ public final class ActionStatistics {
         failureExamples.addAll(other.failureExamples);
         transferCount += other.transferCount;
         redundantHangupCount += other.redundantHangupCount;
+        lostActionCount += other.lostActionCount;
         failureCount += other.failureCount;
         skippedActivityCount += other.skippedActivityCount;
     }
 
-    /** Counts the actions that must have an event, which a refused call and the hangup of an ended call do not. */
+    /** Counts the actions that must have an event, which a refused call, the hangup of an ended call and a lost action do not. */
     public long getActionCount() {
-        return schedulingDelays.getTotalCount() - redundantHangupCount - refusalLatencies.getTotalCount();
+        return schedulingDelays.getTotalCount()
+                - redundantHangupCount
+                - lostActionCount
+                - refusalLatencies.getTotalCount();
     }
 
     public long getTransferCount() {

@@ -1,5 +1,6 @@
 package io.callswitch.bench.traffic;
 
+import com.google.protobuf.ByteString;
 import io.callswitch.checker.Checker;
 import io.callswitch.launcher.TrunkRuntime;
 import io.callswitch.protocol.proto.Directive;
@@ -7,7 +8,7 @@ import io.callswitch.protocol.proto.Signal;
 import io.callswitch.trunkclient.PhoneRecord;
 import io.callswitch.trunkclient.TrunkClient;
 import io.callswitch.trunkclient.TrunkLeg;
-import io.callswitch.trunkclient.TrunkSettings;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -22,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One trunk's scripted phones, recorded in the checker. Each leg has at most one signal in progress. */
 final class CheckedPhones implements TrunkClient.Listener {
+    private static final int CAUSE_NETWORK_OUT_OF_ORDER = 38;
     private static final Map<Signal.Type, String> NAMES_BY_TYPE = Arrays.stream(Signal.Type.values())
             .collect(Collectors.toMap(
                     type -> type, type -> type.name().toLowerCase(Locale.ROOT).intern()));
@@ -30,24 +32,24 @@ final class CheckedPhones implements TrunkClient.Listener {
 
     private final String trunkName;
     private final Checker checker;
-    private final TrunkClient trunk;
+    private final TrunkInstances instances;
     private final Map<String, Runnable> directiveCallbacks = new HashMap<>();
 
     /** The gathers that have started, but have not reached their phones. A key before that would not count. */
     private final Map<String, String> pendingGatherIdsByLegId = new HashMap<>();
 
+    private final List<String> wronglyLostLegIds = new ArrayList<>();
     private final Set<String> unusedLegIds = new HashSet<>();
     private final Map<String, Runnable> confirmationCallbacks = new HashMap<>();
 
     CheckedPhones(TrunkRuntime runtime, String trunkName, String site, Checker checker) {
         this.trunkName = trunkName;
         this.checker = checker;
-        trunk = new TrunkClient(
-                runtime.getScheduler(),
-                runtime.getNetwork(),
-                runtime.getSwitchNodeIds(),
-                TrunkSettings.createDefault().withSite(site),
-                this);
+        instances = new TrunkInstances(runtime, site, this);
+    }
+
+    TrunkInstances getInstances() {
+        return instances;
     }
 
     static Signal.Type parseType(String name) {
@@ -60,8 +62,7 @@ final class CheckedPhones implements TrunkClient.Listener {
 
     /** Returns whether the phone has the directive that {@code signal} reacts to. */
     boolean hasDirectiveFor(Signal.Builder signal) {
-        TrunkLeg leg = trunk.getLeg(signal.getLegId());
-        Directive directive = leg == null || leg.isReleased() ? null : leg.getDirective();
+        Directive directive = findDirective(signal.getLegId());
         return directive != null
                 && !pendingGatherIdsByLegId.containsKey(signal.getLegId())
                 && (signal.getPlaybackId().isEmpty()
@@ -71,11 +72,18 @@ final class CheckedPhones implements TrunkClient.Listener {
 
     /** Delays the next signal of {@code legId} until its phone has the gather {@code gatherId}. */
     void expectGather(String legId, String gatherId) {
-        TrunkLeg leg = trunk.getLeg(legId);
-        Directive directive = leg == null ? null : leg.getDirective();
+        Directive directive = findDirective(legId);
         if (directive == null || !directive.getGatherId().equals(gatherId)) {
             pendingGatherIdsByLegId.put(legId, gatherId);
         }
+    }
+
+    /** Returns null also while the phone is being handed off. */
+    private @Nullable Directive findDirective(String legId) {
+        TrunkClient trunk = instances.findClient(legId);
+        return trunk == null
+                ? null
+                : Objects.requireNonNull(trunk.getLeg(legId)).getDirective();
     }
 
     void runAfterNextDirective(String legId, Runnable callback) {
@@ -84,6 +92,7 @@ final class CheckedPhones implements TrunkClient.Listener {
 
     /** Sends a signal for which {@link #hasDirectiveFor} is true. */
     void sendSignal(Signal.Builder builder, Runnable onConfirmed) {
+        TrunkClient trunk = Objects.requireNonNull(instances.findClient(builder.getLegId()));
         // The trunk flushes at the end of the cycle, so the checker still learns of the signal first.
         Signal signal = trunk.sendSignal(Objects.requireNonNull(trunk.getLeg(builder.getLegId())), builder);
         checker.recordSignal(
@@ -97,23 +106,39 @@ final class CheckedPhones implements TrunkClient.Listener {
     }
 
     int getPendingCount() {
-        return confirmationCallbacks.size() + directiveCallbacks.size();
+        return (int) Stream.concat(confirmationCallbacks.keySet().stream(), directiveCallbacks.keySet().stream())
+                .filter(legId -> !instances.isAbandoned(legId))
+                .count();
     }
 
-    List<String> listLegsWithoutDirective() {
-        return List.copyOf(directiveCallbacks.keySet());
+    /** Returns the number of signals that the kill of an instance has left unconfirmed, and that may have no event. */
+    long getLostSignalCount() {
+        return confirmationCallbacks.keySet().stream()
+                .filter(instances::isAbandoned)
+                .count();
+    }
+
+    /** Returns a description of each leg that the switch has failed, although its instance runs. */
+    Stream<String> streamFailures() {
+        return Stream.concat(
+                directiveCallbacks.keySet().stream()
+                        .filter(legId -> !instances.isAbandoned(legId))
+                        .map(legId ->
+                                "signal of leg " + legId + ": the leg is released, or its directive never arrived"),
+                wronglyLostLegIds.stream().map(legId -> "leg " + legId + " was ended as lost, but its instance runs"));
     }
 
     /** Returns the calls that have a phone which is not released. */
     Stream<String> streamLiveCallIds() {
-        return trunk.getLegs().stream()
+        return instances
+                .streamLegs()
                 .filter(leg -> !leg.isReleased())
                 .map(TrunkLeg::getCallId)
                 .distinct();
     }
 
     int getLegCount() {
-        return trunk.getLegs().size();
+        return instances.getLegCount();
     }
 
     @Override
@@ -121,6 +146,18 @@ final class CheckedPhones implements TrunkClient.Listener {
         if (previous == null && leg.isReleased()) {
             unusedLegIds.add(leg.getLegId());
         }
+        if (Objects.requireNonNull(leg.getDirective()).getCause() == CAUSE_NETWORK_OUT_OF_ORDER) {
+            wronglyLostLegIds.add(leg.getLegId());
+        }
+        resumeSteps(leg);
+    }
+
+    @Override
+    public void onLegAdopted(TrunkLeg leg, ByteString adapterState) {
+        resumeSteps(leg);
+    }
+
+    private void resumeSteps(TrunkLeg leg) {
         pendingGatherIdsByLegId.remove(
                 leg.getLegId(), Objects.requireNonNull(leg.getDirective()).getGatherId());
         Runnable callback = directiveCallbacks.remove(leg.getLegId());

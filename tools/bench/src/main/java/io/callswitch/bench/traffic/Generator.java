@@ -22,6 +22,7 @@ final class Generator {
     final EventLoopScheduler scheduler;
     final Sessions sessions;
     final OtherSites.Partner partner;
+    final TrunkInstances instances;
     private final TrunkRuntime runtime;
     private final CallswitchClient client;
     private final StepRunner runner;
@@ -57,6 +58,7 @@ final class Generator {
                 new CheckedPhones(runtime, trunkName, context.site(), context.checker()),
                 new MeasuredOnly<>(ActionStatistics::new),
                 context.plan().partition());
+        instances = runner.phones().getInstances();
         sessions = new Sessions(
                 context.plan(), context.plan().getOwnShare(context.site()) / context.threadCount(), runner);
         partner = new OtherSites.Partner(
@@ -89,10 +91,12 @@ final class Generator {
 
     void addStatisticsTo(ActionStatistics total) {
         total.addAll(runner.statistics().getMeasured());
-        runner.phones()
-                .listLegsWithoutDirective()
-                .forEach(legId -> total.recordFailure(
-                        "signal of leg " + legId + ": the leg is released, or its directive never arrived"));
+        runner.phones().streamFailures().forEach(total::recordFailure);
+        total.recordLostActions(runner.phones().getLostSignalCount());
+    }
+
+    String getTrunkName() {
+        return runner.phones().getTrunkName();
     }
 
     void close() {

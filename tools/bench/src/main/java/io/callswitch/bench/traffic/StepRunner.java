@@ -96,6 +96,11 @@ record StepRunner(
                 finishStep();
             } else if (callId == null && commands.getCallAttempts() > 0 && failure.getStatus() == 429) {
                 handleRefusal(step, failure);
+            } else if (failure.getStatus() == 409 && variables.streamLegIds().anyMatch(phones.getInstances()::isLost)) {
+                statistics
+                        .selectByTime(clock, scheduledMicros)
+                        .recordLostCommand(step.getType().equals("attended_transfer"));
+                completion.onFinished(false);
             } else {
                 fail(step.getType() + (callId == null ? "" : " on " + callId) + ": " + failure.getMessage());
             }

@@ -3,24 +3,39 @@ package io.callswitch.bench.traffic;
 import io.callswitch.bench.cluster.TargetCluster;
 import io.callswitch.bench.measurement.RunClock;
 import io.callswitch.checker.Checker;
+import io.callswitch.client.Administration;
 import io.callswitch.launcher.TrunkRuntime;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
+import tools.jackson.databind.JsonNode;
 
 /** All generator threads of a run. */
 public final class Traffic implements AutoCloseable {
 
+    private static final double STOP_SECONDS = 0.4;
+
+    private static final long CHANGE_TIMEOUT_SECONDS = 5;
+
+    private final Administration administration;
+    private final TrunkFaults trunkFaults;
+    private final RunClock clock;
     private final TrafficPlan plan;
     private final List<Generator> generators = new ArrayList<>();
 
     public Traffic(
             TargetCluster cluster, TrafficPlan plan, RunClock clock, Checker checker, int maxThreadCount, long seed) {
         this.plan = plan;
+        this.clock = clock;
+        administration = cluster.getClient().getAdministration();
+        trunkFaults = new TrunkFaults(generators, administration, checker, clock);
         var pacing = ClientPacing.selectForPlan(plan);
         var seeds = new SplittableRandom(seed + ((plan.partition().number() - 1L) << Integer.SIZE));
         // A site in which this process starts no session still runs the other_site steps of its sessions.
@@ -47,8 +62,13 @@ public final class Traffic implements AutoCloseable {
         runOnEach(generator -> generator.sessions.setOtherSites(new OtherSites(generator.partner, threads)));
     }
 
+    public TrunkFaults getTrunkFaults() {
+        return trunkFaults;
+    }
+
     /** Starts to set up the initial calls. */
     public void startFill() {
+        changeTrunks(administration::addTrunk);
         runOnEach(generator -> generator.sessions.startFill());
     }
 
@@ -105,7 +125,20 @@ public final class Traffic implements AutoCloseable {
 
     @Override
     public void close() {
+        runOnEach(generator -> generator.instances.stopAll());
+        clock.sleepFor(STOP_SECONDS);
         generators.forEach(Generator::close);
+        changeTrunks(administration::removeTrunk);
+    }
+
+    /** Ignores a failure, since a cluster of release 0.3.0 has no list of trunks, and any other adds a connected one itself. */
+    private void changeTrunks(Function<String, CompletableFuture<JsonNode>> change) {
+        generators.stream()
+                .map(generator -> change.apply(generator.getTrunkName())
+                        .handle((_, failure) -> failure == null)
+                        .completeOnTimeout(false, CHANGE_TIMEOUT_SECONDS, TimeUnit.SECONDS))
+                .toList()
+                .forEach(CompletableFuture::join);
     }
 
     private void runOnEach(Consumer<Generator> task) {

@@ -1,12 +1,15 @@
 package io.callswitch.bench.traffic;
 
 import io.callswitch.bench.workload.Step;
+import io.callswitch.protocol.CallIds;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One session's variables. */
@@ -40,6 +43,12 @@ final class Variables {
             values = Arrays.copyOf(values, index + 1);
         }
         values[index] = value;
+    }
+
+    Stream<String> streamLegIds() {
+        return Arrays.stream(values)
+                .<String>map(value -> Objects.requireNonNullElse(value, ""))
+                .filter(value -> CallIds.isCallId(value.substring(0, Math.max(0, value.lastIndexOf('-')))));
     }
 
     /** Returns {@code template} with each variable replaced by its value. */

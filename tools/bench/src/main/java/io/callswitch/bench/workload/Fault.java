@@ -58,6 +58,9 @@ public record Fault(
     /** Every consumer group that has {@code lag_seconds}, at once. */
     public static final String LATE_GROUPS = "late_groups";
 
+    /** The oldest instance of each of the run's trunks, at once. */
+    public static final String ALL_TRUNKS = "all_trunks";
+
     private static final int MAX_DELAY_MS = 60_000;
 
     public Fault {
@@ -85,12 +88,18 @@ public record Fault(
                 !target.equals(EACH_SITE) || type.isSiteFault(),
                 "target",
                 EACH_SITE + " needs a type that ends in _site");
+        checkKey(
+                target.equals(ALL_TRUNKS) == type.isTrunkFault(),
+                "target",
+                "must be " + ALL_TRUNKS + " exactly if the type ends in _trunk");
         boolean slowsLink = type == Type.SLOW_LINK || type == Type.SLOW_SITE;
         if (!slowsLink || delayMs == 0) {
             checkUsage(type, "mbit_per_second", mbitPerSecond != 0, slowsLink);
             checkUsage(type, "delay_ms", delayMs != 0, type == Type.SLOW_DISK);
         }
-        if (type == Type.CONNECT_CONSUMERS || type == Type.STOP_CONSUMERS) {
+        if (type == Type.CONNECT_CONSUMERS
+                || type == Type.STOP_CONSUMERS
+                || (type.isTrunkFault() && type != Type.PAUSE_TRUNK && type != Type.CUT_TRUNK)) {
             checkUsage(type, "seconds", seconds != 0, /* expected= */ false);
         }
         checkKey(afterSeconds >= 0, "after_seconds", "must not be negative");
@@ -127,7 +136,7 @@ public record Fault(
         return switch (type) {
             case PAUSE_CONSUMERS, CONNECT_CONSUMERS, STOP_CONSUMERS, SURGE, EXTERNAL -> List.of();
             case CUT -> sides.stream().flatMap(List::stream).toList();
-            default -> type.isSiteFault() ? List.of() : List.of(target);
+            default -> type.isSiteFault() || type.isTrunkFault() ? List.of() : List.of(target);
         };
     }
 
@@ -199,6 +208,11 @@ public record Fault(
         PAUSE_CONSUMERS,
         CONNECT_CONSUMERS,
         STOP_CONSUMERS,
+        DUPLICATE_TRUNK,
+        RESTART_TRUNK,
+        PAUSE_TRUNK,
+        CUT_TRUNK,
+        KILL_TRUNK,
         EXTERNAL;
 
         @JsonValue
@@ -207,11 +221,24 @@ public record Fault(
         }
 
         public boolean needsLocalCluster() {
-            return this != DRAIN && this != DRAIN_SITE && this != SURGE && this != EXTERNAL && !targetsConsumers();
+            return this != DRAIN
+                    && this != DRAIN_SITE
+                    && this != SURGE
+                    && this != EXTERNAL
+                    && !targetsConsumers()
+                    && !isTrunkFault();
         }
 
         public boolean targetsConsumers() {
             return this == PAUSE_CONSUMERS || this == CONNECT_CONSUMERS || this == STOP_CONSUMERS;
+        }
+
+        public boolean isTrunkFault() {
+            return this == DUPLICATE_TRUNK
+                    || this == RESTART_TRUNK
+                    || this == PAUSE_TRUNK
+                    || this == CUT_TRUNK
+                    || this == KILL_TRUNK;
         }
 
         public boolean isSiteFault() {

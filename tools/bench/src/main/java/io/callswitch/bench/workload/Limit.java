@@ -51,6 +51,7 @@ public record Limit(
         SUSTAINED_P99_MS,
         RECOVERED_P99_MS,
         COMMAND_P99_MS,
+        RECOVERY_MS,
         COMMAND_RECOVERY_MS,
         CONSUMER_RECOVERY_MS,
         GATEWAY_GROWTH_MIB,

@@ -21,6 +21,7 @@ public final class Workloads {
             "steady",
             "shift-change",
             "rolling-drain",
+            "trunk-failure",
             "node-failure",
             "slow-consumer",
             "reconnect-storm",

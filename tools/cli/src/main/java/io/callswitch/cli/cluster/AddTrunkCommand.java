@@ -1,12 +1,14 @@
 package io.callswitch.cli.cluster;
 
-import io.callswitch.cli.support.ClusterFileOption;
+import io.callswitch.cli.support.ConnectionOptions;
 import io.callswitch.cli.support.Output;
+import io.callswitch.client.CallswitchClient;
 import io.callswitch.launcher.ClusterFile;
 import io.callswitch.launcher.ClusterInitializer;
 import io.callswitch.transport.TlsFiles;
 import io.callswitch.transport.peer.TrunkKey;
 import java.nio.file.Path;
+import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
@@ -20,9 +22,11 @@ import tools.jackson.databind.node.JsonNodeFactory;
         name = "add-trunk",
         description = {
             "Write a trunk's directory beside cluster.json, with a key that is valid only for that trunk's name.",
-            "The nodes need no change."
+            "If the cluster runs, commands may name the trunk at once, and otherwise once it has connected."
         })
 public final class AddTrunkCommand implements Runnable {
+    private static final Duration ADDITION_TIMEOUT = Duration.ofSeconds(3);
+
     @Parameters(paramLabel = "TRUNK", description = "The name that calls give as their trunk, such as carrier-a.")
     private String trunkName;
 
@@ -33,24 +37,40 @@ public final class AddTrunkCommand implements Runnable {
     private @Nullable CertificateOptions certificate;
 
     @Mixin
-    private ClusterFileOption cluster;
+    private ConnectionOptions connection;
 
     @Mixin
     private Output output;
 
     @Override
     public void run() {
-        Path clusterFile = cluster.getClusterFile();
+        connection.requireClusterFile();
+        Path clusterFile = connection.getClusterFile();
         TlsFiles providedFiles = certificate == null ? null : certificate.toTlsFiles(ClusterFile.read(clusterFile));
         Path configFile =
                 ClusterInitializer.addTrunk(clusterFile.resolveSibling(""), trunkName, keyVersion, providedFiles);
+        boolean added = tryAddToCluster();
         output.printResult(
                 JsonNodeFactory.instance
                         .objectNode()
                         .put("trunk", trunkName)
                         .put("key_version", keyVersion)
-                        .put("config_file", configFile.toString()),
-                "%s has key version %d of trunk %s. Copy its directory to the trunk's host."
-                        .formatted(configFile, keyVersion, trunkName));
+                        .put("config_file", configFile.toString())
+                        .put("added", added),
+                "%s has key version %d of trunk %s. Copy its directory to the trunk's host.%s"
+                        .formatted(
+                                configFile,
+                                keyVersion,
+                                trunkName,
+                                added ? "" : " The cluster did not confirm the trunk, and adds it when it connects."));
+    }
+
+    private boolean tryAddToCluster() {
+        try (CallswitchClient client = connection.createClient(ADDITION_TIMEOUT)) {
+            return client.getAdministration()
+                    .addTrunk(trunkName)
+                    .handle((_, failure) -> failure == null)
+                    .join();
+        }
     }
 }

@@ -1,7 +1,11 @@
 package io.callswitch.simulation.planted;
 
 import com.google.protobuf.ByteString;
+import io.callswitch.calls.signal.SignalResult;
 import io.callswitch.feed.proto.SubscriptionState;
+import io.callswitch.protocol.InstanceKey;
+import io.callswitch.protocol.proto.Adoption;
+import io.callswitch.protocol.proto.Directive;
 import io.callswitch.replication.message.Append;
 import io.callswitch.replication.raft.RaftLog;
 import io.callswitch.runtime.DiskFile;
@@ -10,6 +14,7 @@ import io.callswitch.shard.owner.join.JoinMessage;
 import io.callswitch.shard.owner.join.JoinMessage.Abort;
 import io.callswitch.shard.owner.join.JoinMessage.Inquiry;
 import io.callswitch.shard.proto.ShardEntry;
+import io.callswitch.shard.trunk.TrunkEndpoint;
 import io.callswitch.storage.WalStorage;
 import io.callswitch.testkit.SimulatedDisk;
 import io.callswitch.testkit.Simulation;
@@ -20,6 +25,7 @@ public final class BugHooks {
     private static final ScopedValue<String> ACTIVE_BUG_NAME = ScopedValue.newInstance();
     private static final ThreadLocal<Boolean> ANNOUNCES_TO_PROMPT_FOLLOWER = ThreadLocal.withInitial(() -> false);
     private static final ThreadLocal<Long> RELAY_LAST_INDEX = ThreadLocal.withInitial(() -> 0L);
+    private static final ThreadLocal<Boolean> INSTANCE_IS_SILENT = ThreadLocal.withInitial(() -> false);
     private static final int STORAGE_ID_POSITION = 8;
 
     private BugHooks() {}
@@ -58,6 +64,35 @@ public final class BugHooks {
         return isActive(PlantedBug.VOTE_WITH_EARLIER_EVENT_INDEX) && message instanceof JoinMessage.Prepared vote
                 ? new JoinMessage.Prepared(vote.transaction(), vote.senderShard(), vote.source(), vote.inheritance(), 1)
                 : message;
+    }
+
+    public static SignalResult ignoreFence(SignalResult result) {
+        return result instanceof SignalResult.Fenced && isActive(PlantedBug.ACCEPT_SIGNAL_OF_FENCED_INSTANCE)
+                ? null
+                : result;
+    }
+
+    public static Directive forgetSavedSignals(Directive grant) {
+        return isActive(PlantedBug.RESTART_NUMBERS_AT_ADOPTION)
+                ? grant.toBuilder().clearLastSignalSequence().build()
+                : grant;
+    }
+
+    public static boolean grantAnyEpoch(boolean exceedsEpoch) {
+        return exceedsEpoch || isActive(PlantedBug.GRANT_EPOCH_TWICE);
+    }
+
+    public static InstanceKey recordReachability(TrunkEndpoint trunks, InstanceKey instance) {
+        INSTANCE_IS_SILENT.set(isActive(PlantedBug.REASSIGN_LEG_OF_SILENT_INSTANCE) && !trunks.isReachable(instance));
+        return instance;
+    }
+
+    public static boolean assumeStopped(boolean needsAssignment) {
+        return needsAssignment || INSTANCE_IS_SILENT.get();
+    }
+
+    public static Adoption forgetAdoption(Adoption adoption) {
+        return isActive(PlantedBug.COUNT_ADOPTERS_EARLIER_REPORT) ? Adoption.getDefaultInstance() : adoption;
     }
 
     public static long skipSegmentSync(long offset) {

@@ -3,6 +3,7 @@ package io.callswitch.simulation.planted;
 import static io.callswitch.simulation.fault.FaultType.CLUSTER_POWER_LOSS;
 import static io.callswitch.simulation.fault.FaultType.CRASH;
 import static io.callswitch.simulation.fault.FaultType.CRASH_DURING_JOIN;
+import static io.callswitch.simulation.fault.FaultType.DEGRADED_LINKS;
 import static io.callswitch.simulation.fault.FaultType.DISTURBED_CHANNEL;
 import static io.callswitch.simulation.fault.FaultType.EMPTY_DISK;
 import static io.callswitch.simulation.fault.FaultType.FEED_OUTAGE;
@@ -10,8 +11,12 @@ import static io.callswitch.simulation.fault.FaultType.ISOLATION;
 import static io.callswitch.simulation.fault.FaultType.PARTITION;
 import static io.callswitch.simulation.fault.FaultType.PAUSE;
 import static io.callswitch.simulation.fault.FaultType.SLOW_DISK;
+import static io.callswitch.simulation.fault.FaultType.TRUNK_CUT;
+import static io.callswitch.simulation.fault.FaultType.TRUNK_HANDOFF;
+import static io.callswitch.simulation.fault.FaultType.TRUNK_PAUSE;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import io.callswitch.simulation.InstanceScenariosTest;
 import io.callswitch.simulation.SeedRun;
 import io.callswitch.simulation.SiteScenarios;
 import io.callswitch.simulation.fault.FaultType;
@@ -80,6 +85,27 @@ public enum PlantedBug {
             "OUTCOME_CHANGED|DUPLICATE_RESULT",
             List.of(CRASH),
             Site.beforeCall("shard.owner.DeferredEntries", "appendWithoutEvents", "dropOutcome")),
+    ACCEPT_SIGNAL_OF_FENCED_INSTANCE(
+            "confirmed twice|SIGNAL_",
+            List.of(TRUNK_CUT, TRUNK_PAUSE),
+            Site.afterCall("calls.signal.Signals", "checkSender", "ignoreFence")),
+    RESTART_NUMBERS_AT_ADOPTION(
+            "confirmed twice|SIGNAL_",
+            List.of(TRUNK_HANDOFF),
+            Site.beforeCall("trunkclient.LegController", "finishTransfer", "forgetSavedSignals")),
+    GRANT_EPOCH_TWICE(
+            "served by two instances",
+            List.of(TRUNK_HANDOFF, DEGRADED_LINKS, PAUSE),
+            Site.afterCall("calls.signal.Adoptions", "exceedsEpoch", "grantAnyEpoch")),
+    REASSIGN_LEG_OF_SILENT_INSTANCE(
+            "dialed twice",
+            List.of(TRUNK_CUT),
+            Site.beforeCall("shard.owner.signal.TrunkLegs", "needsAssignment", "recordReachability"),
+            Site.afterCall("shard.owner.signal.TrunkLegs", "needsAssignment", "assumeStopped")),
+    COUNT_ADOPTERS_EARLIER_REPORT(
+            "estimated end of an adopted leg",
+            InstanceScenariosTest::runLateHangupOfAdopter,
+            Site.afterCall("shard.owner.signal.Watermarks", "getAdoption", "forgetAdoption")),
     VOTE_WITH_EMPTY_DISK(
             "conflicts with the local log|different events|OUTCOME_CHANGED|CALL_NOT_FOUND|Stale read",
             List.of(EMPTY_DISK, ISOLATION, CRASH),
