@@ -40,6 +40,8 @@ the code of its time; [the manual](../README.md#documentation) describes today's
 [shard-loops](decisions/shard-loops.md),
 [staged-actions](decisions/staged-actions.md),
 [flat-actions](decisions/flat-actions.md),
+[flat-layout](decisions/flat-layout.md),
+[cpu-affinity](decisions/cpu-affinity.md),
 [switch-cpu](decisions/switch-cpu.md),
 [adaptive-rounds](decisions/adaptive-rounds.md),
 [round-interval](decisions/round-interval.md),
