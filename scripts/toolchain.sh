@@ -44,7 +44,8 @@ select_jdk() {
 print_generator_options() {
   local collector="ShenandoahGC -XX:ShenandoahGCMode=generational -XX:+UnlockExperimentalVMOptions"
   collector+=" -XX:ShenandoahGenerationalMaxTenuringAge=1 -XX:ShenandoahControlIntervalMin=10"
-  collector+=" -XX:ShenandoahInitFreeThreshold=30" # By default, the first cycles start with 70% of the heap free.
+  # By default, the first cycles start with 70% of the heap free, and those of the old generation at 10% of the heap.
+  collector+=" -XX:ShenandoahInitFreeThreshold=45 -XX:ShenandoahIgnoreOldGrowthBelowPercentage=50"
   if [[ $(<"$JAVA_HOME/release") == *'IMPLEMENTOR="Oracle'* ]]; then
     collector=ZGC # Oracle's builds have no Shenandoah.
   fi

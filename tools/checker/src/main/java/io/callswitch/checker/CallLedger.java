@@ -101,7 +101,7 @@ final class CallLedger {
                 event.callId(),
                 event.sequence(),
                 event.type(),
-                subjects,
+                subjects.size() == 1 ? List.of(subjects.getFirst()) : subjects,
                 event.isJoinOrSplit() ? event.data().sources() : List.of(),
                 event.isJoinOrSplit() ? event.data().targets() : List.of());
     }

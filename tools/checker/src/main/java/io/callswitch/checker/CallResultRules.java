@@ -1,14 +1,12 @@
 package io.callswitch.checker;
 
-import java.util.HashMap;
-import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Checks release, abandonment and queue changes, in the cases that the events alone make certain. */
 final class CallResultRules {
     private final Findings findings;
-    private final Map<String, Party> parties = new HashMap<>();
+    private final IdMap<Party> parties = new IdMap<>();
 
     CallResultRules(Findings findings) {
         this.findings = findings;
@@ -38,7 +36,7 @@ final class CallResultRules {
 
     /** Returns whether the leg is a dialed party outside a conference, which the hangup of its only peer would release. */
     boolean isReleasedByPeer(CallModel call, String legId) {
-        Party party = parties.get(legId);
+        Party party = parties.findValue(legId);
         return party != null && party.releasedIfAlone && !party.everEnqueued && !call.conference;
     }
 
@@ -66,8 +64,7 @@ final class CallResultRules {
     }
 
     private void removeParty(CallModel call, Event event) {
-        Party party = getParty(event.legId());
-        parties.remove(event.legId());
+        Party party = Objects.requireNonNullElseGet(parties.removeValue(event.legId()), Party::new);
         long endedAtMicros = Event.toMicros(event.data().endedAt());
         if (party.releaseTime != null
                 && !party.releaseTime.equals(event.time())
@@ -128,7 +125,7 @@ final class CallResultRules {
     }
 
     private Party getParty(String legId) {
-        return parties.computeIfAbsent(legId, _ -> new Party());
+        return parties.obtainValue(legId, Party::new);
     }
 
     /** What these rules know of one live leg. */

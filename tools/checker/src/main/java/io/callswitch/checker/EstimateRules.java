@@ -3,9 +3,7 @@ package io.callswitch.checker;
 import static io.callswitch.checker.BillingClock.TOLERANCE_MICROS;
 
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 
 /** Checks that the bill of a phone's own hangup is an estimate only if the events show a cause for that. */
@@ -13,7 +11,7 @@ final class EstimateRules {
     static final String MANUAL_TRUNK = "manual";
 
     private final Findings findings;
-    private final Map<String, Leg> legs = new HashMap<>();
+    private final IdMap<Leg> legs = new IdMap<>();
     private volatile boolean mayHaveUnreachableInstance;
 
     EstimateRules(Findings findings) {
@@ -39,7 +37,7 @@ final class EstimateRules {
     }
 
     private void removeLeg(CallModel call, Event hangup) {
-        Leg leg = Objects.requireNonNullElseGet(legs.remove(hangup.legId()), Leg::new);
+        Leg leg = Objects.requireNonNullElseGet(legs.removeValue(hangup.legId()), Leg::new);
         boolean released = hangup.signalSequence() == 0;
         boolean estimated = hangup.data().estimated();
         for (PendingEstimate estimate : leg.peerEstimates) {
@@ -73,7 +71,7 @@ final class EstimateRules {
     }
 
     private Leg getLeg(String legId) {
-        return legs.computeIfAbsent(legId, _ -> new Leg());
+        return legs.obtainValue(legId, Leg::new);
     }
 
     private static final class Leg {

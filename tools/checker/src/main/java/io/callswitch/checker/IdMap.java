@@ -3,6 +3,7 @@ package io.callswitch.checker;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.Collection;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,8 +36,20 @@ final class IdMap<V> {
         valuesByHash.put(hashId(id), value);
     }
 
-    void removeValue(String id) {
-        valuesByHash.remove(hashId(id));
+    /** Returns the value of {@code id}, which {@code factory} creates if there is none. */
+    V obtainValue(String id, Supplier<V> factory) {
+        long hash = hashId(id);
+        V value = valuesByHash.get(hash);
+        if (value == null) {
+            value = factory.get();
+            valuesByHash.put(hash, value);
+        }
+        return value;
+    }
+
+    @Nullable
+    V removeValue(String id) {
+        return valuesByHash.remove(hashId(id));
     }
 
     Collection<V> getValues() {
