@@ -30,6 +30,7 @@
     <module>sdk/java</module>
     <module>sdk/java-shaded</module>
     <module>sdk/trunk</module>
+    <module>sdk/trunk-shaded</module>
     <module>tools/expected-failure</module>
     <module>tools/testkit</module>
     <module>tools/phones</module>
@@ -39,6 +40,7 @@
     <module>tools/bench</module>
     <module>tools/consumers</module>
     <module>tools/webhooks</module>
+    <module>tools/sip</module>
     <module>tools/archive</module>
     <module>tools/cli</module>
     <module>tools/comparison</module>

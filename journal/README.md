@@ -111,6 +111,7 @@ the code of its time; [the manual](../README.md#documentation) describes today's
 [sdks-behind-proxies](decisions/sdks-behind-proxies.md),
 [api-descriptions](decisions/api-descriptions.md),
 [examples](decisions/examples.md),
+[sip-adapter](decisions/sip-adapter.md),
 [webhooks](decisions/webhooks.md),
 [archive](decisions/archive.md)
 

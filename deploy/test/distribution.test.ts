@@ -6,6 +6,7 @@ import { basename, dirname, join } from "node:path";
 import { after, test } from "node:test";
 import { CallswitchClient } from "@callswitch/sdk";
 import { reservePorts, startCluster, waitUntil } from "@callswitch/testing";
+import { TestProcess } from "../../examples/support/test-fixture.js";
 import { readCodeBlock, readRepositoryFile, runCommand } from "./support.js";
 
 const DOCUMENTED_DIRECTORY = "/opt/callswitch";
@@ -104,7 +105,7 @@ test("a node's class path in the archive is complete, and has no tool or SDK", (
     jars.filter(
       (jar) =>
         !existsSync(join(installDirectory, "lib", jar)) ||
-        /^callswitch-(bench|checker|cli|client|launcher|phones|simulation|testkit)-/.test(jar),
+        /^callswitch-(bench|checker|cli|client|launcher|phones|simulation|sip|testkit|trunk)-/.test(jar),
     ),
     [],
   );
@@ -165,4 +166,45 @@ test("the archive's Java SDK runs on Java 17", async (context) => {
     assert.match(output, /WARN.*Streams are not compressed/);
     assert.equal(output.split("\n").at(-1), `{"attributes":{"number":9.${"9".repeat(997)}E+1006}}`);
   });
+});
+
+test("the archive runs the manual's adapter with its trunk SDK, and the manual's SIP configuration", async (context) => {
+  const cluster = await startCluster({ switchCount: 1, gatewayCount: 1 });
+  const client = new CallswitchClient({ urls: cluster.gatewayUrls, token: cluster.token });
+  const env = { CALLSWITCH_URL: cluster.gatewayUrls[0]!, CALLSWITCH_TOKEN: cluster.token, JAVA_RELEASE: "25" };
+  const launcher = join(installDirectory, "callswitch");
+  const addTrunk = (name: string) => {
+    runCommand([launcher, "add-trunk", name, `--cluster=${cluster.directory}/cluster.json`]);
+    return join(cluster.directory, "trunks", name, "trunk.yaml");
+  };
+  const projectDirectory = createJavaProject("PrintingAdapter", readCodeBlock("docs/adapters/trunk-sdk.md", "java"));
+  const pomFile = join(projectDirectory, "pom.xml");
+  writeFileSync(pomFile, readFileSync(pomFile, "utf8").replace("client-shaded", "trunk-shaded"));
+  const sipFile = join(directory, "sip.yaml");
+  const { basePort } = await reservePorts();
+  writeFileSync(sipFile, readCodeBlock("docs/adapters/sip.md", "yaml").replace("5060", String(basePort)));
+  const adapter = new TestProcess(
+    ["deploy/test/run-java-project", projectDirectory, "PrintingAdapter", addTrunk("printer")],
+    env,
+  );
+  const sip = new TestProcess([launcher, "sip", "--trunk-config", addTrunk("sip"), "--config", sipFile], env);
+  context.after(async () => {
+    await Promise.all([adapter.stop("SIGKILL"), sip.stop("SIGKILL"), client.close()]);
+    await cluster.stop();
+  });
+
+  const inboundLegId = (await adapter.waitForOutput(/\S+(?= RING)/)).trim();
+  const { call_id, leg_id } = await client.createCall({ type: "originate", trunk: "printer", to: "2041" });
+  await adapter.waitForOutput(new RegExp(`${leg_id} CONNECT`));
+  await client.sendCommand(call_id, { type: "play", text: "Hello" });
+  await adapter.waitForOutput(new RegExp(`${leg_id} hears Hello`));
+  await adapter.stop();
+
+  const events = await client.getJournal(call_id);
+  assert.deepEqual(
+    events.slice(1).map(({ type }) => type),
+    ["leg.ringing", "leg.answered", "playback.started", "playback.finished", "leg.hangup", "call.ended"],
+  );
+  assert.equal((await client.getCall(inboundLegId.replace(/-1$/, ""))).status, "ended");
+  await sip.waitForOutput(/Listening for SIP/);
 });

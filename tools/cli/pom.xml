@@ -12,6 +12,11 @@
   <dependencies>
     <dependency>
       <groupId>io.callswitch</groupId>
+      <artifactId>callswitch-sip</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.callswitch</groupId>
       <artifactId>callswitch-bench</artifactId>
       <version>${project.version}</version>
     </dependency>

@@ -23,6 +23,7 @@ import io.callswitch.cli.cluster.RenewCertificatesCommand;
 import io.callswitch.cli.cluster.RestoreCommand;
 import io.callswitch.cli.cluster.SetHostsCommand;
 import io.callswitch.cli.cluster.SetSitesCommand;
+import io.callswitch.cli.cluster.SipCommand;
 import io.callswitch.cli.cluster.StatusCommand;
 import io.callswitch.cli.cluster.TokenCommand;
 import io.callswitch.cli.cluster.TrunksCommand;
@@ -64,6 +65,7 @@ public final class Main {
             BootstrapCommand.class,
             NodeCommand.class,
             PhonesCommand.class,
+            SipCommand.class,
             StatusCommand.class,
             ConfigCommand.class,
             DrainCommand.class,

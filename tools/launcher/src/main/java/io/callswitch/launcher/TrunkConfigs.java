@@ -31,6 +31,7 @@ final class TrunkConfigs {
                 dialAddresses,
                 /* recordFile= */ null,
                 /* site= */ null,
-                /* instanceName= */ null);
+                /* instanceName= */ null,
+                /* adoptionTimeout= */ null);
     }
 }

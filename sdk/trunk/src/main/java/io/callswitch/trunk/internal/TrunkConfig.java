@@ -16,9 +16,11 @@ import io.callswitch.transport.peer.TrunkKey;
 import io.callswitch.trunkclient.TrunkSettings;
 import io.netty.handler.ssl.ClientAuth;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,7 +38,8 @@ public record TrunkConfig(
         @Nullable Map<String, HostPort> dialAddresses,
         @Nullable Path recordFile,
         @Nullable String site,
-        @Nullable String instanceName) {
+        @Nullable String instanceName,
+        @Nullable Duration adoptionTimeout) {
     public TrunkConfig {
         checkPresent(trunk, "trunk");
         checkPresent(clusterId, "cluster_id");
@@ -52,7 +55,9 @@ public record TrunkConfig(
     public TrunkSettings createSettings() {
         return TrunkSettings.createDefault()
                 .withSite(Objects.requireNonNullElse(site, "").strip())
-                .withInstanceName(Objects.requireNonNullElse(instanceName, "").strip());
+                .withInstanceName(Objects.requireNonNullElse(instanceName, "").strip())
+                .withAdoptionTimeoutMicros(
+                        adoptionTimeout == null ? 0 : TimeUnit.MICROSECONDS.convert(adoptionTimeout));
     }
 
     /** Returns a network that dials every switch node, and must be used only on {@code scheduler}. */
