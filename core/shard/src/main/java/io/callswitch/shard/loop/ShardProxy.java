@@ -16,7 +16,8 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Stands for a shard's state machine on the core thread, and passes each call to the real one on its loop.
+ * Stands for a shard's state machine on the core thread, and passes each call to the real one on its loop. A follower's payloads are
+ * in {@link PayloadBuffers}, so the real one must copy any that it retains.
  *
  * <p><b>Safety.</b> The state machine gets the same calls in the same order as if it ran here, so its state at a capture is that of the
  * log's applied index. It may act on a leadership that has already ended, as any leader may. Each proposal and confirmation therefore

@@ -7,6 +7,7 @@ import java.util.List;
 import tools.jackson.core.StreamReadConstraints;
 import tools.jackson.core.TokenStreamFactory;
 import tools.jackson.core.json.JsonFactory;
+import tools.jackson.core.util.JsonRecyclerPools;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.PropertyNamingStrategies;
 import tools.jackson.databind.cfg.JsonNodeFeature;
@@ -22,6 +23,8 @@ public final class Json {
                     .maxNumberLength(Integer.MAX_VALUE)
                     .build())
             .disable(TokenStreamFactory.Feature.FAIL_ON_SYMBOL_HASH_OVERFLOW)
+            // The default pool is one deque, on which all event loops of a process would contend.
+            .recyclerPool(JsonRecyclerPools.threadLocalPool())
             .build();
 
     public static final JsonMapper MAPPER = JsonMapper.builder(FACTORY)
