@@ -50,6 +50,10 @@ final class ProgressReporter {
         scheduler.scheduleRepeating(REPORT_INTERVAL_MICROS, this::repeatReports);
     }
 
+    long getStartMicros() {
+        return startMicros;
+    }
+
     long getUptimeMicros() {
         return scheduler.getMonotonicMicros() - startMicros;
     }

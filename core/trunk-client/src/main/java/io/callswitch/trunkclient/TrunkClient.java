@@ -39,7 +39,7 @@ public final class TrunkClient {
     private final SignalSender sender;
     private final ProgressReporter reporter;
     private final LegController controller;
-    private final ClusterTimeEstimator clusterTime = new ClusterTimeEstimator();
+    private final ClusterTimeEstimator clusterTime;
 
     private InstanceStatus.State state = InstanceStatus.State.ACTIVE;
     private long lastMessageMicros;
@@ -57,6 +57,7 @@ public final class TrunkClient {
         this.scheduler = scheduler;
         this.settings = settings;
         lastMessageMicros = scheduler.getMonotonicMicros();
+        clusterTime = new ClusterTimeEstimator(() -> scheduler.getWallMicros() - scheduler.getMonotonicMicros());
         links = new TrunkLinks(scheduler, network, switchNodeIds, settings);
         legs = new LegTable(settings);
         sender = new SignalSender(scheduler, links, settings);
@@ -228,21 +229,32 @@ public final class TrunkClient {
         }
         links.onMessageReceived(nodeId);
         recordContact(message.getAcceptsHandoffs());
+        recordTimes(nodeId, message);
         message.getSwitchNodesList().forEach(links::addNode);
         message.getSignalAcksList().forEach(controller::handleSignalAck);
         handleDirectives(nodeId, message);
         if (state == InstanceStatus.State.ACTIVE) {
             message.getHandoffsList().forEach(controller::receiveHandoff);
         }
+        message.getProgressRequestsList().forEach(request -> reporter.handleRequest(nodeId, request));
+        if (message.hasOwnership()) {
+            sender.resendToNewOwner(links.updateOwnership(nodeId, message.getOwnership()), nodeId);
+        }
+    }
+
+    private void recordTimes(String nodeId, TrunkMessage message) {
+        long nowMicros = scheduler.getMonotonicMicros();
         for (ProgressRequest request : message.getProgressRequestsList()) {
             // Only the periodic requests have a bounded rate.
             if (request.getLegIdsCount() == 0) {
-                clusterTime.recordRequest(request, scheduler.getMonotonicMicros());
+                clusterTime.recordRequest(request, nowMicros);
             }
-            reporter.handleRequest(nodeId, request);
         }
-        if (message.hasOwnership()) {
-            sender.resendToNewOwner(links.updateOwnership(nodeId, message.getOwnership()), nodeId);
+        if (message.hasDirectiveContext() && !clusterTime.hasSamples()) {
+            clusterTime.recordSample(nodeId, message.getDirectiveContext().getTimeMicros(), nowMicros);
+        }
+        if (message.getMaxStartMicros() != 0) {
+            clusterTime.recordUpperBound(nodeId, message.getMaxStartMicros() - reporter.getStartMicros());
         }
     }
 
@@ -264,9 +276,6 @@ public final class TrunkClient {
             return;
         }
         DirectiveContext context = message.getDirectiveContext();
-        if (message.hasDirectiveContext() && !clusterTime.hasSamples()) {
-            clusterTime.recordSample(nodeId, context.getTimeMicros(), scheduler.getMonotonicMicros());
-        }
         boolean allLegsKnown = true;
         for (ByteString encoded : message.getDirectivesList()) {
             if (isStopped()) {

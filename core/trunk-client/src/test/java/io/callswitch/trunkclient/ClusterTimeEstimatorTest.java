@@ -8,8 +8,19 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class ClusterTimeEstimatorTest {
-    private final ClusterTimeEstimator estimator = new ClusterTimeEstimator();
+    private long wallOffsetMicros;
+    private final ClusterTimeEstimator estimator = new ClusterTimeEstimator(() -> wallOffsetMicros);
     private long monotonicMicros;
+
+    @ParameterizedTest
+    @CsvSource({"9000000,8500000,8500000", "9000000,99000000,9000000", "9000000,0,5000000", "5100000,99000000,5000000"})
+    void usesWallClockOnlyBetweenBoundsThatAreFarApart(long upperMicros, long wallMicros, long expectedMicros) {
+        wallOffsetMicros = wallMicros;
+        recordRounds(1, 5_000_000);
+        estimator.recordUpperBound("switch-0", upperMicros);
+
+        assertThat(estimator.toClusterMicros(0)).isEqualTo(expectedMicros);
+    }
 
     @Test
     void ignoresMinorityOfWrongNodes() {

@@ -263,6 +263,32 @@ public class InstanceScenariosTest {
     }
 
     @Test
+    void datesSignalsOfNewInstanceThatReadsItsFirstMessagesLate() {
+        first.getTrunk().drain();
+        Instance slow = phones.addInstance();
+        MessageInterceptor pauseAtHeartbeat = dropMessages(message -> {
+            if (message.hasHeartbeat()
+                    && message.getStatus().getName().equals(slow.machine().getId())) {
+                scenario.simulation.schedule(0, slow.machine()::pause);
+            }
+            return false;
+        });
+        scenario.simulation.runFor(SECOND_MICROS / 10);
+        scenario.simulation.getNetwork().removeInterceptor(pauseAtHeartbeat);
+        originateCalls(1, "100");
+        scenario.cluster.getNodes().forEach(node -> node.getMachine().pause());
+        runSeconds(3);
+
+        long dialMicros = slow.machine().getWallMicros();
+        slow.machine().resume();
+        scenario.cluster.getNodes().forEach(node -> node.getMachine().resume());
+        runSeconds(3);
+
+        assertThat(scenario.getEvents(EventType.LEG_ANSWERED).getFirst().getOccurredAtMicros())
+                .isBetween(dialMicros - SECOND_MICROS / 10, dialMicros + SECOND_MICROS / 10);
+    }
+
+    @Test
     void dialsThroughInstanceInTheOwnersSite() {
         try (var sites = new Scenario(1, ClusterLayout.createThreeSites())) {
             while (sites.phones.getInstances().stream()

@@ -83,7 +83,7 @@ record TrunkReceiver(
         instance.recordDirectMessage();
         if (message.hasHeartbeat()) {
             handleHeartbeat(trunk, instance, message.getStatus());
-            answerHeartbeat(trunk, instance);
+            answerHeartbeat(trunk, instance, message.getStatus());
         }
         message.getProgressReportsList()
                 .forEach(report -> reports.handleReport(trunk, instance, report, /* direct= */ true));
@@ -192,8 +192,9 @@ record TrunkReceiver(
         }
     }
 
-    private void answerHeartbeat(Trunk trunk, Instance instance) {
+    private void answerHeartbeat(Trunk trunk, Instance instance, InstanceStatus status) {
         TrunkMessage.Builder answer = links.obtainMessage(instance, 0).setOwnership(owners.getOwnership());
+        answer.setMaxStartMicros(replication.getClusterTimeMicros() - status.getUptimeMicros());
         List<ClusterNode> nodes = cluster.getNodes();
         if (!nodes.equals(instance.announcedNodes)) {
             instance.announcedNodes = List.copyOf(nodes);

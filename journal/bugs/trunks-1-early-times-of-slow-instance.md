@@ -1,0 +1,10 @@
+# A slow new instance dated its signals too early
+
+A trunk process that ran only briefly in its first seconds produced exact bills whose `answered_at` was up to 9.8 s before the dial. It derived the
+cluster's time from the times in the nodes' messages, which are lower bounds, and all of its first messages had waited in the socket. The phone's record had the same
+error, so the checkers saw nothing, or a "missed answer". An independent test found it with a wall-clock log inside the simulator.
+
+Each node now answers a heartbeat with its time at the receipt, which is an upper bound. The lower bound counts once the two are within 200 ms, and until then
+the wall clock chooses between them. Nodes of 0.3.0 send no upper bound, so the fault remains if a trunk is upgraded first.
+
+Test: `InstanceScenariosTest.datesSignalsOfNewInstanceThatReadsItsFirstMessagesLate`.
