@@ -3,7 +3,6 @@ package io.callswitch.storage;
 import io.callswitch.runtime.Disk;
 import io.callswitch.runtime.DiskFile;
 import io.callswitch.runtime.Worker;
-import io.callswitch.storage.proto.LogEntry;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -26,14 +25,14 @@ final class EntryReader {
         return readEntryCount;
     }
 
-    /** Passes one entry per pointer to {@code callback}. The pointers must be current at this call. */
-    void readEntries(List<EntryPointer> pointers, Consumer<List<LogEntry>> callback) {
+    /** Passes one record per pointer to {@code callback}. The pointers must be current at this call. */
+    void readRecords(List<EntryPointer> pointers, Consumer<List<EntryRecord>> callback) {
         readEntryCount += pointers.size();
-        worker.submit(() -> readRecords(pointers), callback);
+        worker.submit(() -> readSpans(pointers), callback);
     }
 
-    private List<LogEntry> readRecords(List<EntryPointer> pointers) {
-        List<LogEntry> entries = new ArrayList<>(pointers.size());
+    private List<EntryRecord> readSpans(List<EntryPointer> pointers) {
+        List<EntryRecord> entries = new ArrayList<>(pointers.size());
         try (var segmentFile = new WalSegmentFile<>(disk, disk::openFile, DiskFile::close)) {
             while (entries.size() < pointers.size()) {
                 List<EntryPointer> span = selectSpan(pointers.subList(entries.size(), pointers.size()));
@@ -41,7 +40,7 @@ final class EntryReader {
                 ByteBuffer bytes = ByteBuffer.allocate((int) (getEnd(span.getLast()) - start));
                 DiskIo.readFully(segmentFile.openSegment(start), Locations.getOffset(start), bytes);
                 for (EntryPointer pointer : span) {
-                    entries.add(parseEntry(pointer, bytes.position((int) (pointer.location() - start))));
+                    entries.add(decodeRecord(pointer, bytes.position((int) (pointer.location() - start))));
                 }
             }
         }
@@ -60,14 +59,14 @@ final class EntryReader {
         return pointers.subList(0, count);
     }
 
-    private static LogEntry parseEntry(EntryPointer pointer, ByteBuffer bytes) {
+    private static EntryRecord decodeRecord(EntryPointer pointer, ByteBuffer bytes) {
         EntryRecord entryRecord = EntryRecord.decode(bytes);
         int groupId = pointer.owner().getGroupId();
         if (entryRecord.getGroupId() != groupId || entryRecord.getIndex() != pointer.index()) {
             throw new CorruptionException("the record at %s is not entry %d of group %d"
                     .formatted(Locations.formatLocation(pointer.location()), pointer.index(), groupId));
         }
-        return entryRecord.parseEntry();
+        return entryRecord;
     }
 
     private static long getEnd(EntryPointer pointer) {

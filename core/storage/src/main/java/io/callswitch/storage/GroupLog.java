@@ -120,23 +120,24 @@ final class GroupLog implements GroupStore {
     }
 
     @Override
-    public void readEntries(long firstIndex, int maxBytes, Consumer<List<LogEntry>> callback) {
+    public void readRecords(long firstIndex, int maxBytes, Consumer<List<EntryRecord>> callback) {
         List<RequestedEntry> requested = new ArrayList<>();
         List<EntryPointer> uncached = new ArrayList<>();
         long byteCount = 0;
         for (long index = firstIndex; entries.contains(index) && byteCount < Math.max(1, maxBytes); index++) {
-            var entry = new RequestedEntry(entries.getPointer(index), getCachedEntry(index));
+            EntryRecord cached = findCachedRecord(index);
+            var entry = new RequestedEntry(entries.getPointer(index), cached == null ? null : cached.copy());
             requested.add(entry);
             byteCount += entry.pointer().recordBytes();
             if (entry.cachedEntry() == null) {
                 uncached.add(entry.pointer());
             }
         }
-        Consumer<List<LogEntry>> completion = diskEntries -> {
-            List<LogEntry> result = mergeCurrentEntries(requested, diskEntries.iterator());
+        Consumer<List<EntryRecord>> completion = diskEntries -> {
+            List<EntryRecord> result = mergeCurrentEntries(requested, diskEntries.iterator());
             if (result.isEmpty() && entries.contains(firstIndex)) {
                 // The first entry was copied forward or replaced meanwhile.
-                readEntries(firstIndex, maxBytes, callback);
+                readRecords(firstIndex, maxBytes, callback);
             } else {
                 callback.accept(result);
             }
@@ -144,7 +145,7 @@ final class GroupLog implements GroupStore {
         if (uncached.isEmpty()) {
             services.scheduler().execute(() -> completion.accept(List.of()));
         } else {
-            services.reader().readEntries(uncached, completion);
+            services.reader().readRecords(uncached, completion);
         }
     }
 
@@ -242,13 +243,14 @@ final class GroupLog implements GroupStore {
     }
 
     /** Returns the requested entries up to the first one that is no longer current. */
-    private static List<LogEntry> mergeCurrentEntries(List<RequestedEntry> requested, Iterator<LogEntry> diskEntries) {
-        List<LogEntry> result = new ArrayList<>(requested.size());
+    private static List<EntryRecord> mergeCurrentEntries(
+            List<RequestedEntry> requested, Iterator<EntryRecord> diskEntries) {
+        List<EntryRecord> result = new ArrayList<>(requested.size());
         for (RequestedEntry entry : requested) {
             if (!entry.pointer().isCurrent()) {
                 break;
             }
-            LogEntry cachedEntry = entry.cachedEntry();
+            EntryRecord cachedEntry = entry.cachedEntry();
             result.add(cachedEntry == null ? diskEntries.next() : cachedEntry);
         }
         return result;
@@ -263,5 +265,5 @@ final class GroupLog implements GroupStore {
             SnapshotFiles snapshotFiles) {}
 
     private record RequestedEntry(
-            EntryPointer pointer, @Nullable LogEntry cachedEntry) {}
+            EntryPointer pointer, @Nullable EntryRecord cachedEntry) {}
 }

@@ -61,7 +61,16 @@ public interface GroupStore {
      * Reads consecutive entries from {@code firstIndex}: at least one, and about {@code maxBytes} at most. The result
      * is valid when {@code callback} runs; it is empty if compaction or truncation removed the entry meanwhile.
      */
-    void readEntries(long firstIndex, int maxBytes, Consumer<List<LogEntry>> callback);
+    void readRecords(long firstIndex, int maxBytes, Consumer<List<EntryRecord>> callback);
+
+    /** Like {@link #readRecords}, but parses each record. */
+    default void readEntries(long firstIndex, int maxBytes, Consumer<List<LogEntry>> callback) {
+        readRecords(
+                firstIndex,
+                maxBytes,
+                records -> callback.accept(
+                        records.stream().map(EntryRecord::parseEntry).toList()));
+    }
 
     /**
      * Evaluates {@code content} on a worker and saves it durably. Then, in the same step as {@code callback}, it becomes

@@ -1,7 +1,6 @@
 package io.callswitch.storage;
 
 import io.callswitch.storage.proto.GroupMetadata;
-import io.callswitch.storage.proto.LogEntry;
 import io.callswitch.storage.proto.SnapshotMetadata;
 import java.util.HashMap;
 import java.util.Map;
@@ -54,11 +53,11 @@ final class RecoveredGroup {
     void addRecord(EntryRecord entryRecord, long location) {
         if (entryRecord.getIndex() > getSnapshotIndex() && entryRecord.getIndex() <= lastIndex) {
             int slot = (int) (entryRecord.getIndex() - getSnapshotIndex() - 1);
-            LogEntry entry = entryRecord.parseEntry();
+
             locations[slot] = location;
-            terms[slot] = entry.getTerm();
+            terms[slot] = entryRecord.getTerm();
             recordSizes[slot] = entryRecord.getRecordBytes();
-            if (entry.hasConfiguration()) {
+            if (!entryRecord.hasPayload() && entryRecord.parseEntry().hasConfiguration()) {
                 configurationsByLocation.put(location, entryRecord.copy());
             }
         }

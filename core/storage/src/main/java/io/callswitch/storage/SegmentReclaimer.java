@@ -1,6 +1,5 @@
 package io.callswitch.storage;
 
-import io.callswitch.storage.proto.LogEntry;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -69,7 +68,7 @@ final class SegmentReclaimer {
     private void scheduleCopyStep(Queue<EntryPointer> remaining) {
         services.scheduler().schedule(settings.copyIntervalMicros(), () -> {
             List<EntryPointer> pointers = takeStep(remaining);
-            services.reader().readEntries(pointers, entries -> {
+            services.reader().readRecords(pointers, entries -> {
                 appendCopies(pointers, entries);
                 if (remaining.isEmpty()) {
                     releaseOldestAfterSync();
@@ -93,12 +92,12 @@ final class SegmentReclaimer {
         return pointers;
     }
 
-    private void appendCopies(List<EntryPointer> pointers, List<LogEntry> entries) {
+    private void appendCopies(List<EntryPointer> pointers, List<EntryRecord> entries) {
         for (int slot = 0; slot < pointers.size(); slot++) {
             EntryPointer pointer = pointers.get(slot);
             if (pointer.isCurrent()) {
                 EntryIndex owner = pointer.owner();
-                EntryRecord entry = EntryRecord.encode(owner.getGroupId(), pointer.index(), entries.get(slot));
+                EntryRecord entry = entries.get(slot);
                 owner.relocateEntry(pointer.index(), services.writer().addRecord(entry), entry.getRecordBytes());
                 copiedEntryCount++;
             }

@@ -16,6 +16,9 @@ import java.util.stream.Collectors;
 
 /** The {@link Storage} of one data directory. {@code docs/contributors/storage.md} describes its files. */
 public final class WalStorage implements Storage {
+    /** The subdirectory with the segments. */
+    public static final String LOG_DIRECTORY = DataDirectory.WAL;
+
     /** Overrides the id in the directory's identity, which every batch's checksum includes. */
     private static final String STORAGE_ID_KEY = "storage/id";
 

@@ -29,9 +29,19 @@ final class HeapPages {
 
     private HeapPages() {}
 
-    /** Affects the memory that is committed now. Touching needs Linux 5.14, and huge pages need Linux 6.1. */
+    /** Needs Linux 5.14. */
+    static void touchHeap() {
+        adviseHeap(MADV_POPULATE_WRITE, POPULATED_BYTES_PER_CALL);
+    }
+
+    /** Needs Linux 6.1. It copies each page and blocks the threads that use it, so it would delay a start. */
+    static void moveHeapToHugePages() {
+        adviseHeap(MADV_COLLAPSE, HUGE_PAGE_BYTES);
+    }
+
+    /** Affects the memory that is committed now. */
     @SuppressWarnings("restricted")
-    static void prepareHeap() {
+    private static void adviseHeap(int advice, long bytesPerCall) {
         if (!Files.exists(MAPPINGS_FILE)) {
             return;
         }
@@ -43,16 +53,14 @@ final class HeapPages {
             List<String> mappings = Files.readAllLines(MAPPINGS_FILE, StandardCharsets.ISO_8859_1).stream()
                     .filter(mapping -> mapping.contains("/memfd:java_heap"))
                     .toList();
-            for (int advice : List.of(MADV_POPULATE_WRITE, MADV_COLLAPSE)) {
-                long bytesPerCall = advice == MADV_COLLAPSE ? HUGE_PAGE_BYTES : POPULATED_BYTES_PER_CALL;
-                for (String mapping : mappings) {
-                    String[] fields = mapping.split("[- ]", 3);
-                    long endAddress = Long.parseUnsignedLong(fields[1], 16);
-                    for (long address = Long.parseUnsignedLong(fields[0], 16);
-                            address < endAddress;
-                            address += bytesPerCall) {
-                        madvise.invokeExact(address, bytesPerCall, advice);
-                    }
+
+            for (String mapping : mappings) {
+                String[] fields = mapping.split("[- ]", 3);
+                long endAddress = Long.parseUnsignedLong(fields[1], 16);
+                for (long address = Long.parseUnsignedLong(fields[0], 16);
+                        address < endAddress;
+                        address += bytesPerCall) {
+                    madvise.invokeExact(address, bytesPerCall, advice);
                 }
             }
         } catch (Throwable failure) {

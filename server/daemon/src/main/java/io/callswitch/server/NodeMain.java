@@ -51,8 +51,9 @@ public final class NodeMain {
     }
 
     private static AtomicReference<NodeServer> startServer(List<Path> configFiles) {
-        NodeConfig config = NodeConfig.read(configFiles);
+        NodeConfig config = Preloader.runWhilePreloading(() -> NodeConfig.read(configFiles));
         Logging.startJsonLog(config.nodeId(), config.logLevel());
+        Preloader.startPrefetchingLog(config.dataDir());
         if (config.roles().contains(NodeRole.SEQUENCER) || config.roles().contains(NodeRole.GATEWAY)) {
             loadZstandard();
         }
@@ -65,7 +66,7 @@ public final class NodeMain {
         }
         // This takes seconds, for which calls would wait after a crash of the whole cluster.
         CompletableFuture<Void> heapPrepared = CompletableFuture.runAsync(
-                HeapPages::prepareHeap, Thread.ofPlatform().name("heap-pages").daemon()::start);
+                HeapPages::touchHeap, Thread.ofPlatform().name("heap-pages").daemon()::start);
         NodeServer server = new NodeServer(config, configFiles, ProcessLifecycle::haltAfterFatalError);
         HeapSizer.start();
         server.startServing(heapPrepared);

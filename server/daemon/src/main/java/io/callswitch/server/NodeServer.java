@@ -152,6 +152,7 @@ final class NodeServer implements AutoCloseable {
             LOGGER.info("Finished the warm-up");
         }
         heapPrepared.join();
+        HeapPages.moveHeapToHugePages();
         setWarm(true);
     }
 

@@ -21,7 +21,6 @@ public final class ProcessLifecycle {
     /** When this variable is set, the process ends with its standard input, which its parent holds open. */
     public static final String EXIT_WITH_PARENT_VARIABLE = "CALLSWITCH_EXIT_WITH_PARENT";
 
-    private static final Logger LOGGER = LoggerFactory.getLogger(ProcessLifecycle.class);
     private static final int FATAL_ERROR_STATUS = 1;
     /** A restart cannot fix this error, so the systemd unit does not try one. */
     private static final int CONFIG_ERROR_STATUS = 2;
@@ -73,10 +72,11 @@ public final class ProcessLifecycle {
     /** Ends the process with no handoff, because its memory or disk state can no longer be trusted. */
     public static void haltAfterFatalError(Throwable error) {
         try {
-            LOGGER.error(
-                    "Stopping after a fatal error in thread {}",
-                    Thread.currentThread().getName(),
-                    error);
+            getLogger()
+                    .error(
+                            "Stopping after a fatal error in thread {}",
+                            Thread.currentThread().getName(),
+                            error);
         } finally {
             haltProcess(FATAL_ERROR_STATUS);
         }
@@ -85,11 +85,16 @@ public final class ProcessLifecycle {
     private static void exitAtEndOfInput() {
         try {
             System.in.transferTo(OutputStream.nullOutputStream());
-            LOGGER.info("Stopping because the parent process has ended");
+            getLogger().info("Stopping because the parent process has ended");
             haltProcess(0);
         } catch (IOException exception) {
             haltAfterFatalError(exception);
         }
+    }
+
+    /** A field would configure the log before the {@link Preloader} starts. */
+    private static Logger getLogger() {
+        return LoggerFactory.getLogger(ProcessLifecycle.class);
     }
 
     private static void haltProcess(int status) {

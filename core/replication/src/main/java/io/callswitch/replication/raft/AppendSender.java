@@ -207,12 +207,10 @@ public final class AppendSender {
             return;
         }
         node.incrementCounter(Counter.CATCH_UP_READS);
-        log.getStore().readEntries(firstIndex, node.settings.flow().maxAppendBytes(), entries -> {
+        log.getStore().readRecords(firstIndex, node.settings.flow().maxAppendBytes(), entries -> {
             if (isReachable() && firstIndex == progress.getSentIndex() + 1 && !entries.isEmpty()) {
                 sendEntries(
-                        index -> index - firstIndex < entries.size()
-                                ? EntryRecord.encode(group.getGroupId(), index, entries.get((int) (index - firstIndex)))
-                                : null,
+                        index -> index - firstIndex < entries.size() ? entries.get((int) (index - firstIndex)) : null,
                         !node.outbox.isWritable(peer));
             }
             finish.run();

@@ -11,6 +11,7 @@ import java.util.function.Consumer;
 /** Passes a replica's committed entries to its state machine, a bounded amount per cycle. */
 final class Applier {
     private static final long PAUSE_MICROS = 5_000;
+    private static final long LEADER_PRIORITY_MICROS = 100_000;
 
     private final GroupContext group;
     private final RaftLog log;
@@ -42,7 +43,7 @@ final class Applier {
             }
             EntryRecord entry = store.findCachedRecord(log.getAppliedIndex() + 1);
             if (entry == null) {
-                applyFromDisk(log.getAppliedIndex() + 1);
+                requestReplay();
                 return;
             }
             appliedBytes += entry.getRecordBytes();
@@ -62,20 +63,44 @@ final class Applier {
         }
     }
 
-    private void applyFromDisk(long firstIndex) {
+    /** Calls wait for a leader's replay, but a follower acknowledges new entries during its own, so that one waits. */
+    private void requestReplay() {
+        NodeContext node = group.getNode();
         waiting = true;
-        store.readEntries(firstIndex, maxBytesPerCycle, entries -> {
+        if (isStartingLeader()) {
+            node.followerReplayMicros = node.scheduler.getMonotonicMicros() + LEADER_PRIORITY_MICROS;
+        }
+        node.replayReads.submitJob(completion -> {
+            boolean yields =
+                    !replica.hasWonElection() && node.scheduler.getMonotonicMicros() < node.followerReplayMicros;
+            if (yields || group.isClosed() || !group.getStateMachine().canApplyEntry()) {
+                node.scheduler.schedule(yields ? LEADER_PRIORITY_MICROS : PAUSE_MICROS, this::resume);
+                completion.run();
+            } else {
+                applyFromDisk(log.getAppliedIndex() + 1, completion);
+            }
+        });
+    }
+
+    private void applyFromDisk(long firstIndex, Runnable completion) {
+        store.readRecords(firstIndex, maxBytesPerCycle, entries -> {
             if (firstIndex == log.getAppliedIndex() + 1 && !group.isClosed()) {
                 for (int i = 0;
                         i < entries.size()
                                 && log.getAppliedIndex() < log.getCommitIndex()
                                 && group.getStateMachine().canApplyEntry();
                         i++) {
-                    applyEntry(EntryRecord.encode(group.getGroupId(), firstIndex + i, entries.get(i)));
+                    applyEntry(entries.get(i));
                 }
             }
             resume();
+            completion.run();
         });
+    }
+
+    /** An established leader that reads from disk may do so for long, and must not starve the followers. */
+    private boolean isStartingLeader() {
+        return replica.hasWonElection() && !replica.isLeader();
     }
 
     private void resume() {

@@ -16,6 +16,7 @@ import java.util.Map;
 /** What the replicas of one node share. */
 public final class NodeContext {
     private static final int MAX_CATCH_UP_READS = 4;
+    private static final int MAX_REPLAY_READS = 8;
     private static final int MAX_SNAPSHOT_TRANSFERS = 3;
 
     public final ReplicationSettings settings;
@@ -32,9 +33,12 @@ public final class NodeContext {
     final JobQueue snapshotJobs;
     final JobQueue snapshotTransfers;
     final JobQueue catchUpReads;
+    final JobQueue replayReads;
     final CatchUpBudget catchUpBudget;
 
     int replicaCount;
+    /** The time before which no follower reads its log to apply it. */
+    long followerReplayMicros = Long.MIN_VALUE;
 
     private final Map<Counter, Long> counts = new EnumMap<>(Counter.class);
 
@@ -58,6 +62,7 @@ public final class NodeContext {
         this.snapshotJobs = new JobQueue(scheduler, 1, settings.snapshots().spacingMicros());
         this.snapshotTransfers = new JobQueue(scheduler, MAX_SNAPSHOT_TRANSFERS, 0);
         this.catchUpReads = new JobQueue(scheduler, MAX_CATCH_UP_READS, 0);
+        this.replayReads = new JobQueue(scheduler, MAX_REPLAY_READS, 0);
         this.catchUpBudget = new CatchUpBudget(scheduler);
         for (Counter counter : Counter.values()) {
             environment

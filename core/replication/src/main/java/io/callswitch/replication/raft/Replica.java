@@ -281,6 +281,11 @@ final class Replica implements ReplicatedLog {
         return nextRole;
     }
 
+    /** Unlike {@link #isLeader}, it is true before the first entry of the term is applied. */
+    boolean hasWonElection() {
+        return role instanceof Leader;
+    }
+
     boolean isClosed() {
         return group.isClosed();
     }
