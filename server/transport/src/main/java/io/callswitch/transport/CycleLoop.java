@@ -13,7 +13,9 @@ final class CycleLoop extends SingleThreadIoEventLoop {
     static final long NO_DEADLINE = Long.MAX_VALUE;
 
     /** Bounds a cycle, so that tasks which keep submitting tasks cannot starve the sockets. */
-    private static final long MAX_TASK_NANOS_PER_CYCLE = TimeUnit.MILLISECONDS.toNanos(2);
+    private static final long MIN_TASK_NANOS_PER_CYCLE = TimeUnit.MILLISECONDS.toNanos(2);
+
+    private static final long MAX_TASK_NANOS_PER_CYCLE = TimeUnit.MILLISECONDS.toNanos(20);
 
     private final Runnable cycle;
     private final BusyTimer busyTimer = new BusyTimer();
@@ -24,6 +26,8 @@ final class CycleLoop extends SingleThreadIoEventLoop {
 
     private volatile @Nullable Thread owner;
     private long waitDeadlineNanos;
+    /** When {@link #runTasks} last left tasks in the queue, or {@link #NO_DEADLINE} if it has emptied it since. */
+    private long tasksDeferredNanos = NO_DEADLINE;
 
     CycleLoop(String name, Runnable cycle) {
         super(null, createThreadFactory(name), SocketPoller::new);
@@ -76,9 +80,14 @@ final class CycleLoop extends SingleThreadIoEventLoop {
         for (Runnable timer = pollScheduledTask(nowNanos); timer != null; timer = pollScheduledTask(nowNanos)) {
             addTask(timer);
         }
+        // With a fixed limit, a queue would drain slowest when the rest of each cycle is longest.
+        long deferredNanos = tasksDeferredNanos == NO_DEADLINE ? 0 : nowNanos - tasksDeferredNanos;
+        long limitNanos = Math.clamp(2 * deferredNanos, MIN_TASK_NANOS_PER_CYCLE, MAX_TASK_NANOS_PER_CYCLE);
+        tasksDeferredNanos = NO_DEADLINE;
         for (Runnable task = pollTask(); task != null; task = pollTask()) {
             safeExecute(task);
-            if (ticker().nanoTime() - nowNanos > MAX_TASK_NANOS_PER_CYCLE) {
+            if (ticker().nanoTime() - nowNanos > limitNanos) {
+                tasksDeferredNanos = hasTasks() ? ticker().nanoTime() : NO_DEADLINE;
                 return;
             }
         }

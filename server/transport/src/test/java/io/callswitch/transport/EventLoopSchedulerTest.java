@@ -3,6 +3,7 @@ package io.callswitch.transport;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.AutoClose;
@@ -38,6 +39,31 @@ class EventLoopSchedulerTest {
             scheduler.runAtCycleEnd(() -> scheduler.schedule(30_000, () -> steps.add("last")));
         });
         waitForSteps("first", "last");
+    }
+
+    /** Four of these tasks exceed the limit of a short cycle. */
+    @Test
+    void runsMoreQueuedTasksAfterALongCycle() {
+        List<Long> cycleNumbers = new CopyOnWriteArrayList<>();
+        scheduler.execute(() -> {
+            for (int index = 0; index < 100; index++) {
+                scheduler.execute(() -> {
+                    blockFor(600_000);
+                    cycleNumbers.add(scheduler.getCycleCount());
+                    scheduler.runAtCycleEnd(() -> blockFor(3_000_000));
+                });
+            }
+            scheduler.execute(() -> steps.add("last"));
+        });
+        waitForSteps("last");
+
+        assertThat(cycleNumbers).anyMatch(number -> Collections.frequency(cycleNumbers, number) > 4);
+    }
+
+    private static void blockFor(long nanos) {
+        for (long endNanos = System.nanoTime() + nanos; System.nanoTime() - endNanos < 0; ) {
+            Thread.onSpinWait();
+        }
     }
 
     @Test
