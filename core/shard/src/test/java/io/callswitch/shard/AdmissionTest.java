@@ -10,6 +10,9 @@ import io.callswitch.protocol.Problem;
 import io.callswitch.protocol.Result;
 import io.callswitch.protocol.proto.Command;
 import io.callswitch.protocol.proto.CommandResult;
+import io.callswitch.protocol.proto.Signal;
+import io.callswitch.protocol.proto.SignalAck;
+import io.callswitch.replication.ReplicationSettings;
 import io.callswitch.runtime.LatencyHistogram;
 import io.callswitch.testkit.LinkConditions;
 import java.util.ArrayList;
@@ -27,7 +30,9 @@ class AdmissionTest {
     private static final long TARGET_DELAY_MICROS = 60;
 
     private final TestCluster cluster = new TestCluster(
-            1, ShardSettings.createDefault().withOverload(new ShardSettings.Overload(TARGET_DELAY_MICROS)));
+            1,
+            ShardSettings.createDefault().withOverload(new ShardSettings.Overload(TARGET_DELAY_MICROS)),
+            ReplicationSettings.createDefault());
 
     @Test
     void admitsStepOfTenTimesTheRateWhileCommitsArePrompt() {
@@ -118,9 +123,49 @@ class AdmissionTest {
     }
 
     @Test
-    void refusesOnlyTheSurgeWhileGatewaysAreLate() {
+    void keepsTheUsualCommandsOfOneApplicationDuringFloodsOfSeveral() {
+        String floodedId = cluster.createCallIn(0).getCallId();
+        String otherId = cluster.createCallIn(0).getCallId();
+        runFlows(15, createUpdates("crm", otherId, 300));
+        delayLinks(60_000);
+
+        Flow crm = createUpdates("crm", otherId, 300);
+        Flow flood = createUpdates("flood-1", floodedId, 1000);
+        runFlows(3, crm, flood, createUpdates("flood-2", floodedId, 1000), createUpdates("flood-3", floodedId, 1000));
+
+        assertThat(flood.refusals).hasSizeGreaterThan(1500);
+        assertThat(crm.refusals).isEmpty();
+        assertThat(crm.latencyMicros.getMax()).isLessThan(4 * 60_000 + 50_000);
+    }
+
+    @Test
+    void delaysFloodOfSignalsAndRefusesNone() {
+        CommandResult call = cluster.createCallIn(0);
+        String otherId = cluster.createCallIn(0).getCallId();
+        runFlows(2, createUpdates("crm", otherId, 100));
+        delayLinks(60_000);
+        runFlows(1, createUpdates("crm", otherId, 100));
+
+        List<Response<SignalAck>> signals = new ArrayList<>();
+        while (signals.size() < 1500) {
+            signals.add(new Response<>(cluster.simulation));
+            Signal signal = TestCluster.createSignal(call, signals.size(), Signal.Type.RINGING);
+            cluster.getNode(GATEWAY).requests.sendSignal("phones", signal, signals.getLast());
+        }
+        Flow crm = createUpdates("crm", otherId, 100);
+        runFlows(1, crm);
+
+        assertThat(signals.getLast().isDone()).isFalse();
+        assertThat(crm.latencyMicros.getMax()).isLessThan(4 * 60_000 + 50_000);
+        cluster.network.setConditions(LinkConditions.createDefault());
+        signals.forEach(Response::awaitValue);
+    }
+
+    @Test
+    void refusesOnlySurgeOfCallsWhileGatewaysAreLate() {
         // The test's gateway is the only one, and leads the feed.
         long[] lagMicros = {0};
+        String callId = cluster.createCallIn(0).getCallId();
         cluster.getNode(GATEWAY)
                 .requests
                 .getLoad()
@@ -131,8 +176,10 @@ class AdmissionTest {
         Flow baseline = createCalls("router", 200);
         runFlows(2, baseline);
         Flow surge = createCalls("router", 2000);
-        runFlows(2, surge);
+        Flow live = createUpdates("router", callId, 3000);
+        runFlows(2, surge, live);
 
+        assertThat(live.refusals).isEmpty();
         assertThat(baseline.refusals).isEmpty();
         assertThat(surge.refusals).hasSizeGreaterThan(2500);
     }

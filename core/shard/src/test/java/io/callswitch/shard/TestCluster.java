@@ -13,6 +13,7 @@ import io.callswitch.protocol.proto.CommandResult;
 import io.callswitch.protocol.proto.Signal;
 import io.callswitch.protocol.proto.SignalAck;
 import io.callswitch.replication.GroupGenesis;
+import io.callswitch.replication.ReplicationSettings;
 import io.callswitch.runtime.Disk;
 import io.callswitch.shard.state.ShardState;
 import io.callswitch.storage.StorageSettings;
@@ -45,6 +46,7 @@ final class TestCluster {
     final SimulatedNetwork network;
     final TestFeed feed = new TestFeed();
     private final ShardSettings settings;
+    private final ReplicationSettings replicationSettings;
     private final Map<String, TestNode> nodes = new TreeMap<>();
     private int requestCount;
 
@@ -53,6 +55,11 @@ final class TestCluster {
     }
 
     TestCluster(long seed, ShardSettings settings) {
+        this(seed, settings, ReplicationSettings.createSmall());
+    }
+
+    TestCluster(long seed, ShardSettings settings, ReplicationSettings replicationSettings) {
+        this.replicationSettings = replicationSettings;
         this.simulation = new Simulation(seed);
         this.network = simulation.getNetwork();
         this.settings = settings;
@@ -74,7 +81,7 @@ final class TestCluster {
             if (nodeId.equals(GATEWAY)) {
                 feed.attachNetwork(environment.network());
             }
-            return new TestNode(environment, settings);
+            return new TestNode(environment, settings, replicationSettings);
         }));
     }
 

@@ -28,7 +28,7 @@ final class TestNode implements ClusterView {
     private ClusterSettings clusterSettings;
     private boolean draining;
 
-    TestNode(Environment environment, ShardSettings settings) {
+    TestNode(Environment environment, ShardSettings settings, ReplicationSettings replicationSettings) {
         clusterSettings = ClusterSettings.DEFAULTS
                 .withValue(
                         ClusterSetting.REQUEST_ID_LIFETIME, settings.retention().outcomeMicros())
@@ -36,9 +36,7 @@ final class TestNode implements ClusterView {
                         ClusterSetting.CREATION_ID_LIFETIME,
                         settings.retention().creationMicros());
         replication = new RaftReplication(
-                environment,
-                WalStorage.open(environment, StorageSettings.createSmall()),
-                ReplicationSettings.createSmall());
+                environment, WalStorage.open(environment, StorageSettings.createSmall()), replicationSettings);
         formats = environment.network().getFormats();
         requests = new CallRequests(environment, replication, this, settings);
         host = new ShardHost(environment, replication, this, requests, new DiskBudget(environment), settings);

@@ -12,8 +12,8 @@ import java.util.function.Function;
 import java.util.function.ToIntFunction;
 
 /**
- * The attempts that exceed a {@link RateLimit}, in one queue for each {@link ShareKey}. The queues take turns, so a sender that asks for less
- * than the others get does not wait.
+ * The attempts that exceed a {@link RateLimit}, in one queue for each {@link ShareKey}. The queues are served round-robin, so a sender that asks
+ * for less than the others get does not wait. Each can also have a reserved rate, which follows its own baseline.
  *
  * <p>An attempt is refused only after a timeout, so a pause or a step in the load refuses nothing. That refusal shows a lasting excess, and
  * the same sender's further ones are prompt.
@@ -21,6 +21,10 @@ import java.util.function.ToIntFunction;
 final class AdmissionQueue {
     /** The time since a sender's last refusal for which {@code overloadTimeoutMicros} applies. */
     private static final long OVERLOAD_MICROS = 1_000_000;
+    /** There may be thousands of shares, so they are updated less often than the limit. */
+    private static final double SHARE_INTERVAL_SECONDS = 0.2;
+
+    private static final double MIN_SHARE_RATE = 1;
 
     private final RateLimit limit;
     private final Policy policy;
@@ -28,9 +32,10 @@ final class AdmissionQueue {
     private final ToIntFunction<ShardRequest> getCost;
     private final Consumer<Attempt> runner;
     private final Map<ShareKey, Share> shares = new HashMap<>();
-    /** The shares that have waiting attempts, in the order of their turns. */
-    private final ArrayDeque<Share> turns = new ArrayDeque<>();
+    /** The shares that have waiting attempts, in the order in which they are served. */
+    private final ArrayDeque<Share> waitingShares = new ArrayDeque<>();
 
+    private double shareIntervalSeconds;
     private long refusalCount;
     private long overloadEndMicros = Long.MIN_VALUE;
 
@@ -41,10 +46,16 @@ final class AdmissionQueue {
         NEWEST_FIRST
     }
 
-    /** {@code overloadTimeoutMicros} replaces {@code timeoutMicros} for a sender that was just refused. */
+    /**
+     * @param minRate see {@link RateLimit}
+     * @param recentSeconds see {@link RateLimit}
+     * @param reservedFactor the multiple of its own baseline that a sender gets whatever the limit is, or 0
+     * @param overloadTimeoutMicros replaces {@code timeoutMicros} for a sender that was just refused
+     */
     record Policy(
             double minRate,
             double recentSeconds,
+            double reservedFactor,
             Function<ShardRequest, ShareKey> getKey,
             Order order,
             long timeoutMicros,
@@ -53,9 +64,28 @@ final class AdmissionQueue {
 
     private record Waiter(Attempt attempt, long arrivalMicros) {}
 
-    private static final class Share {
-        final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
+    private final class Share {
+        final ArrayDeque<Waiter> waiters = new ArrayDeque<>(0);
+        final RateLimit reservation;
         long overloadEndMicros = Long.MIN_VALUE;
+
+        Share(long nowMicros) {
+            reservation = new RateLimit(MIN_SHARE_RATE, SHARE_INTERVAL_SECONDS, nowMicros);
+            // A sender whose first traffic is a flood must not get that as its baseline.
+            reservation.assumeIdleHistory();
+        }
+
+        boolean hasReservedToken(long nowMicros) {
+            return policy.reservedFactor() > 0 && reservation.refillTokens(nowMicros);
+        }
+
+        Attempt removeNextAttempt() {
+            return (policy.order() == Order.OLDEST_FIRST ? waiters.removeFirst() : waiters.removeLast()).attempt();
+        }
+
+        boolean isLimited(long nowMicros) {
+            return !waiters.isEmpty() || nowMicros < overloadEndMicros;
+        }
     }
 
     /**
@@ -87,7 +117,7 @@ final class AdmissionQueue {
     }
 
     boolean isEmpty() {
-        return turns.isEmpty();
+        return waitingShares.isEmpty();
     }
 
     /** Returns whether an attempt has recently outlasted its timeout, which shows a lasting excess. */
@@ -95,53 +125,74 @@ final class AdmissionQueue {
         return nowMicros < overloadEndMicros;
     }
 
-    boolean isLimiting(long nowMicros) {
-        return !isEmpty() || isOverloaded(nowMicros);
-    }
-
     long getRefusalCount() {
         return refusalCount;
     }
 
     void submitAttempt(Attempt attempt, long nowMicros) {
+        ShareKey key = policy.getKey().apply(attempt.getRequest());
+        Share share = shares.get(key);
+        if (share == null) {
+            share = new Share(nowMicros);
+            shares.put(key, share);
+        }
         if (isEmpty() && limit.refillTokens(nowMicros)) {
-            runAttempt(attempt);
-            return;
-        }
-        Share share = shares.computeIfAbsent(policy.getKey().apply(attempt.getRequest()), _ -> new Share());
-        if (share.waiters.size() >= maxLength) {
+            runWithSharedTokens(share, attempt);
+        } else if (share.waiters.isEmpty() && share.hasReservedToken(nowMicros)) {
+            runWithReservedToken(share, attempt);
+        } else if (share.waiters.size() >= maxLength) {
             refuseAttempt(share, attempt, nowMicros);
-            return;
-        }
-        if (share.waiters.isEmpty()) {
-            turns.addLast(share);
-        }
-        share.waiters.addLast(new Waiter(attempt, nowMicros));
-    }
-
-    /** Runs as many waiting attempts as the limit allows. */
-    void runAttempts(long nowMicros) {
-        while (!isEmpty() && limit.refillTokens(nowMicros)) {
-            Share share = turns.removeFirst();
-            Waiter waiter =
-                    policy.order() == Order.OLDEST_FIRST ? share.waiters.removeFirst() : share.waiters.removeLast();
-            if (!share.waiters.isEmpty()) {
-                turns.addLast(share);
+        } else {
+            if (share.waiters.isEmpty()) {
+                waitingShares.addLast(share);
             }
-            runAttempt(waiter.attempt());
+            share.waiters.addLast(new Waiter(attempt, nowMicros));
         }
     }
 
-    void refuseExpiredAttempts(long nowMicros) {
-        for (Share share : turns) {
-            refuseExpiredAttempts(share, nowMicros);
+    /** Runs as many waiting attempts as the reservations and the limit allow. */
+    void runAttempts(long nowMicros) {
+        for (Share share : waitingShares) {
+            while (!share.waiters.isEmpty() && share.hasReservedToken(nowMicros)) {
+                runWithReservedToken(share, share.removeNextAttempt());
+            }
         }
-        turns.removeIf(share -> share.waiters.isEmpty());
-        shares.values().removeIf(share -> share.waiters.isEmpty() && nowMicros >= share.overloadEndMicros);
+        waitingShares.removeIf(share -> share.waiters.isEmpty());
+        while (!isEmpty() && limit.refillTokens(nowMicros)) {
+            Share share = waitingShares.removeFirst();
+            Attempt attempt = share.removeNextAttempt();
+            if (!share.waiters.isEmpty()) {
+                waitingShares.addLast(share);
+            }
+            runWithSharedTokens(share, attempt);
+        }
     }
 
-    private void runAttempt(Attempt attempt) {
+    /** Ends an interval of {@code seconds}, and refuses the attempts that have timed out. */
+    void endInterval(double seconds, long nowMicros) {
+        limit.endInterval(seconds, !isEmpty() || isOverloaded(nowMicros));
+        waitingShares.forEach(share -> refuseExpiredAttempts(share, nowMicros));
+        waitingShares.removeIf(share -> share.waiters.isEmpty());
+        shareIntervalSeconds += seconds;
+        if (shareIntervalSeconds >= SHARE_INTERVAL_SECONDS) {
+            for (Share share : shares.values()) {
+                share.reservation.endInterval(shareIntervalSeconds, share.isLimited(nowMicros));
+                share.reservation.updateRate(/* factor= */ 0, policy.reservedFactor(), Double.POSITIVE_INFINITY);
+            }
+            shares.values().removeIf(share -> !share.isLimited(nowMicros) && share.reservation.isUnused());
+            shareIntervalSeconds = 0;
+        }
+    }
+
+    private void runWithSharedTokens(Share share, Attempt attempt) {
         limit.takeTokens(getCost.applyAsInt(attempt.getRequest()));
+        share.reservation.takeTokenIfPresent();
+        runner.accept(attempt);
+    }
+
+    private void runWithReservedToken(Share share, Attempt attempt) {
+        limit.takeTokenIfPresent();
+        share.reservation.takeTokens(1);
         runner.accept(attempt);
     }
 

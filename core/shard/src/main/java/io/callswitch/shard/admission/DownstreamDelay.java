@@ -15,6 +15,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
 
 /**
@@ -37,9 +38,12 @@ public final class DownstreamDelay {
     private final Map<String, Report> reportsByGatewayId = new HashMap<>();
     private long nextRelayMicros = Long.MIN_VALUE;
     private long localDelayMicros;
-    private volatile Report clusterReport = new Report(0, Long.MIN_VALUE);
+    private volatile Report clusterReport = Report.NONE;
 
-    private record Report(long delayMicros, long expiryMicros) {}
+    /** {@code feedDelayMicros} is the part of {@code delayMicros} that precedes the gateways. */
+    record Report(long delayMicros, long feedDelayMicros, long expiryMicros) {
+        static final Report NONE = new Report(0, 0, Long.MIN_VALUE);
+    }
 
     DownstreamDelay(Environment environment, Replication replication, ClusterView cluster) {
         this.scheduler = environment.scheduler();
@@ -58,7 +62,8 @@ public final class DownstreamDelay {
     public void startReports(LatencyHistogram arrivalAges, LongSupplier deliveryLagMicros) {
         var meter = new ArrivalMeter(arrivalAges);
         scheduler.scheduleRepeating(INTERVAL_MICROS, () -> {
-            localDelayMicros = meter.measureDelayMicros() + deliveryLagMicros.getAsLong();
+            long feedDelayMicros = meter.measureDelayMicros();
+            localDelayMicros = feedDelayMicros + deliveryLagMicros.getAsLong();
             String leaderId = replication.getLeaderId(Groups.FEED);
             if (localDelayMicros >= MIN_REPORTED_MICROS && leaderId != null) {
                 network.send(
@@ -66,6 +71,7 @@ public final class DownstreamDelay {
                         CHANNEL,
                         LoadReport.newBuilder()
                                 .setGatewayDelayMicros(localDelayMicros)
+                                .setFeedDelayMicros(feedDelayMicros)
                                 .build());
             }
         });
@@ -75,20 +81,25 @@ public final class DownstreamDelay {
         return localDelayMicros;
     }
 
-    /** Any thread may call this. It is 0 while the feed has no leader or no event arrives, so an outage limits nothing. */
-    long getClusterDelayMicros() {
+    /** Any thread may call this. The delays are 0 while the feed has no leader or no event arrives, so an outage limits nothing. */
+    Report getClusterReport() {
         Report report = clusterReport;
-        return scheduler.getMonotonicMicros() < report.expiryMicros() ? report.delayMicros() : 0;
+        return scheduler.getMonotonicMicros() < report.expiryMicros() ? report : Report.NONE;
     }
 
     private void handleReport(String senderId, LoadReport report) {
         long nowMicros = scheduler.getMonotonicMicros();
         if (report.getClusterDelayMicros() > 0) {
-            clusterReport = new Report(report.getClusterDelayMicros(), nowMicros + REPORT_LIFETIME_MICROS);
+            clusterReport = new Report(
+                    report.getClusterDelayMicros(), report.getFeedDelayMicros(), nowMicros + REPORT_LIFETIME_MICROS);
         }
         if (report.getGatewayDelayMicros() > 0) {
             reportsByGatewayId.put(
-                    senderId, new Report(report.getGatewayDelayMicros(), nowMicros + REPORT_LIFETIME_MICROS / 2));
+                    senderId,
+                    new Report(
+                            report.getGatewayDelayMicros(),
+                            report.getFeedDelayMicros(),
+                            nowMicros + REPORT_LIFETIME_MICROS / 2));
             if (nowMicros >= nextRelayMicros) {
                 nextRelayMicros = nowMicros + INTERVAL_MICROS;
                 // The gateways' intervals are aligned, so the other reports are about to arrive.
@@ -101,16 +112,23 @@ public final class DownstreamDelay {
         long nowMicros = scheduler.getMonotonicMicros();
         nextRelayMicros = nowMicros + INTERVAL_MICROS / 2;
         reportsByGatewayId.values().removeIf(report -> report.expiryMicros() <= nowMicros);
-        reportsByGatewayId.values().stream()
-                .map(Report::delayMicros)
+        LoadReport report = LoadReport.newBuilder()
+                .setClusterDelayMicros(findMajorityValue(Report::delayMicros))
+                .setFeedDelayMicros(findMajorityValue(Report::feedDelayMicros))
+                .build();
+        if (report.getClusterDelayMicros() > 0) {
+            listReachableNodes(Role.SWITCH).forEach(nodeId -> network.send(nodeId, CHANNEL, report));
+        }
+    }
+
+    /** Returns the highest value that a majority of the gateways reach. One with no report has 0. */
+    private long findMajorityValue(Function<Report, Long> getValue) {
+        return reportsByGatewayId.values().stream()
+                .map(getValue)
                 .sorted(Comparator.reverseOrder())
                 .skip(listReachableNodes(Role.GATEWAY).size() / 2)
                 .findFirst()
-                .map(delayMicros -> LoadReport.newBuilder()
-                        .setClusterDelayMicros(delayMicros)
-                        .build())
-                .ifPresent(report ->
-                        listReachableNodes(Role.SWITCH).forEach(nodeId -> network.send(nodeId, CHANNEL, report)));
+                .orElse(0L);
     }
 
     private List<String> listReachableNodes(Role role) {

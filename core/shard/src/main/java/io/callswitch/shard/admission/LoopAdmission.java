@@ -33,7 +33,9 @@ public final class LoopAdmission {
 
     // These are multiples of the target delay. A lasting flood is held below BASELINE_TARGET, so other applications
     // keep their new calls.
-    private static final double FLOOD_TARGET = 2;
+    private static final double REFUSING_TARGET = 0.6;
+    private static final double REFUSING_BASELINE_TARGET = 1.5;
+    private static final double FLOOD_TARGET = 1.5;
     private static final double BASELINE_TARGET = 3;
     private static final double ACTION_TARGET = 4;
     /** A longer sample would cut no limit further, and would only delay the recovery from a pause. */
@@ -46,7 +48,8 @@ public final class LoopAdmission {
 
     // These are multiples of a baseline. The first has room for the shards of one node in three.
     private static final double FLOOR_FACTOR = 1.5;
-    private static final double OVERLOAD_FLOOR_FACTOR = 1.1;
+    private static final double REFUSING_FLOOR_FACTOR = 1.2;
+    private static final double CONFERENCE_FLOOR_FACTOR = 0.25;
 
     /** Routers repeat a request after 500 ms. */
     private static final long TIMEOUT_MICROS = 400_000;
@@ -60,6 +63,7 @@ public final class LoopAdmission {
     private static final Policy CALL_POLICY = new Policy(
             /* minRate= */ 20,
             /* recentSeconds= */ 1,
+            /* reservedFactor= */ 0,
             ShareKey::ofSender,
             Order.NEWEST_FIRST,
             TIMEOUT_MICROS,
@@ -68,6 +72,7 @@ public final class LoopAdmission {
     private static final Policy ACTION_POLICY = new Policy(
             /* minRate= */ 400,
             /* recentSeconds= */ 0.25,
+            /* reservedFactor= */ FLOOR_FACTOR,
             ShareKey::ofSender,
             Order.OLDEST_FIRST,
             TIMEOUT_MICROS,
@@ -77,6 +82,7 @@ public final class LoopAdmission {
     private static final Policy CONFERENCE_POLICY = new Policy(
             /* minRate= */ 1_000_000,
             /* recentSeconds= */ 1,
+            /* reservedFactor= */ 0,
             ShareKey::ofTarget,
             Order.OLDEST_FIRST,
             CONFERENCE_TIMEOUT_MICROS,
@@ -159,12 +165,8 @@ public final class LoopAdmission {
         }
         updateMicros = nowMicros;
         updateDelay(nowMicros, elapsedMicros);
-        double seconds = elapsedMicros / 1e6;
-        calls.getLimit().endInterval(seconds, calls.isLimiting(nowMicros));
-        actions.getLimit().endInterval(seconds, actions.isLimiting(nowMicros));
-        conferences.getLimit().endInterval(seconds, conferences.isLimiting(nowMicros));
         updateRates(nowMicros);
-        queues.forEach(queue -> queue.refuseExpiredAttempts(nowMicros));
+        queues.forEach(queue -> queue.endInterval(elapsedMicros / 1e6, nowMicros));
     }
 
     /** Any thread may call this, and the two counters' methods. */
@@ -183,32 +185,35 @@ public final class LoopAdmission {
     private void updateRates(long nowMicros) {
         double ownDelay = delayMicros / node.getOwnTargetMicros();
         double delay = Math.max(ownDelay, node.getRelativeDownstreamDelay());
-
+        // Consumers can delay a gateway, and must never stall a live call.
+        double actionDelay = Math.max(ownDelay, node.getRelativeFeedDelay());
         boolean flooded = actions.isOverloaded(nowMicros);
-        double actionFactor = flooded
-                ? RateLimit.computeFactor(delay / FLOOD_TARGET, MAX_OVERLOAD_FACTOR)
-                : RateLimit.computeFactor(delay / ACTION_TARGET, MAX_ACTION_FACTOR);
-        actions.getLimit()
-                .updateRate(actionFactor, flooded ? OVERLOAD_FLOOR_FACTOR : FLOOR_FACTOR, Double.POSITIVE_INFINITY);
-        conferences
-                .getLimit()
-                .updateRate(
-                        RateLimit.computeFactor(delay, MAX_OVERLOAD_FACTOR),
-                        /* floorFactor= */ 0.25,
-                        Double.POSITIVE_INFINITY);
+        if (flooded) {
+            updateRate(actions, actionDelay / FLOOD_TARGET, MAX_OVERLOAD_FACTOR, /* floorFactor= */ 1);
+        } else {
+            updateRate(actions, actionDelay / ACTION_TARGET, MAX_ACTION_FACTOR, FLOOR_FACTOR);
+        }
+        updateRate(conferences, delay, MAX_OVERLOAD_FACTOR, CONFERENCE_FLOOR_FACTOR);
 
+        // A pause or a step in the load may delay calls for longer than a lasting overload, which delays them all.
         boolean refusing = calls.isOverloaded(nowMicros);
-        // Work on live calls comes first, so new calls get no more than their floor while it is limited.
-        double callFactor =
-                flooded ? 0 : RateLimit.computeFactor(delay, refusing ? MAX_OVERLOAD_FACTOR : MAX_CALL_FACTOR);
+        double factor = refusing
+                ? RateLimit.computeFactor(delay / REFUSING_TARGET, MAX_OVERLOAD_FACTOR)
+                : RateLimit.computeFactor(delay, MAX_CALL_FACTOR);
+        double floorFactor = refusing ? REFUSING_FLOOR_FACTOR : FLOOR_FACTOR;
         // A delay with idle threads, and one of a later stage, may have another cause than the load. Neither refuses
         // the baseline.
-        double floorFraction = node.isSaturated() ? RateLimit.computeFactor(ownDelay / BASELINE_TARGET, 1) : 1;
-        calls.getLimit()
-                .updateRate(
-                        callFactor,
-                        floorFraction * (refusing ? OVERLOAD_FLOOR_FACTOR : FLOOR_FACTOR),
-                        shards.getMaxCallRate());
+        if (node.isSaturated()) {
+            double target = refusing && !flooded ? REFUSING_BASELINE_TARGET : BASELINE_TARGET;
+            floorFactor *= RateLimit.computeFactor(ownDelay / target, /* maxFactor= */ 1);
+        }
+        // Work on live calls comes first, so new calls get only their floor while it is limited.
+        calls.getLimit().updateRate(flooded ? 0 : factor, floorFactor, shards.getMaxCallRate());
+    }
+
+    private static void updateRate(AdmissionQueue queue, double relativeDelay, double maxFactor, double floorFactor) {
+        queue.getLimit()
+                .updateRate(RateLimit.computeFactor(relativeDelay, maxFactor), floorFactor, Double.POSITIVE_INFINITY);
     }
 
     /** A later command to the same target waits too, so that pipelined commands keep their order. */

@@ -141,10 +141,18 @@ public final class NodeLoad {
         return quorumRoundTripMicros;
     }
 
-    /** Returns that delay as a multiple of its target. The loss of a site lengthens an event's path by up to one round trip. */
+    /** Returns the delay of the feed and the gateways together, as a multiple of its target. */
     double getRelativeDownstreamDelay() {
-        return Math.max(0, downstream.getClusterDelayMicros() - maxRoundTripMicros)
-                / (DOWNSTREAM_TARGET * getTargetMicros());
+        return toRelativeDelay(downstream.getClusterReport().delayMicros());
+    }
+
+    double getRelativeFeedDelay() {
+        return toRelativeDelay(downstream.getClusterReport().feedDelayMicros());
+    }
+
+    /** The loss of a site lengthens an event's path by up to one round trip. */
+    private double toRelativeDelay(long downstreamMicros) {
+        return Math.max(0, downstreamMicros - maxRoundTripMicros) / (DOWNSTREAM_TARGET * getTargetMicros());
     }
 
     private long countCallRefusals() {

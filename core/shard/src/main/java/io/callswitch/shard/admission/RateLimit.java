@@ -55,11 +55,27 @@ final class RateLimit {
         admittedCount += count;
     }
 
+    /** Counts an attempt that another limit has admitted. It leaves no debt, which could grow without bound. */
+    void takeTokenIfPresent() {
+        tokenCount -= Math.clamp(tokenCount, 0, 1);
+        admittedCount++;
+    }
+
+    /** Makes the baseline start at 0, instead of at the mean since the first admission. */
+    void assumeIdleHistory() {
+        baselineAgeSeconds = BASELINE_SECONDS;
+    }
+
+    /** Returns whether a new instance would admit about as much. */
+    boolean isUnused() {
+        return recentRate + baselineRate < minRate / 100;
+    }
+
     /** Ends an interval of {@code seconds}. If the demand was {@code limited}, the admitted rate says nothing about the baseline. */
     void endInterval(double seconds, boolean limited) {
         recentRate += (admittedCount / seconds - recentRate) * Math.min(1, seconds / recentSeconds);
         admittedCount = 0;
-        if (!limited && recentRate > 0) {
+        if (!limited && recentRate + baselineRate > 0) {
             // A new process averages only the time since its first traffic.
             baselineAgeSeconds = Math.min(BASELINE_SECONDS, baselineAgeSeconds + seconds);
             baselineRate += (recentRate - baselineRate) * Math.min(1, seconds / baselineAgeSeconds);
