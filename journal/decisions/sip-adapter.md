@@ -38,6 +38,15 @@ It supplies the parser and the transactions. Its dialogs are off: they cannot be
 An `incoming` has a generated request id, not one from the Call-ID. That avoids offline shards and stays in the site. The adapter drops repeated INVITEs itself, and after its restart a derived id would only
 return the leg of a dead instance.
 
+## Load
+
+`sip-load.test.ts` on 32 quiet cores, with cold processes and a switch node killed halfway:
+
+| Calls/s each way | Runs | Result |
+| --- | --- | --- |
+| 500, for 30 s | 3 | All 30,000 calls complete. The largest errors of a billed time are 23, 56 and 25 ms. |
+| 1,000, for 15 s | 3 | Inbound calls get 503, from about the 800th. Whether the adapter or the cold cluster refuses them is not diagnosed, and a warm run is not measured. |
+
 ## Testing audio
 
 baresip 1.0 removes its `sndfile` filter from a stream that is not `sendrecv`, and never restores it. Every leg that waits for its peer is inactive, so the first tests saw empty files while RTP flowed.
