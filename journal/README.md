@@ -108,6 +108,7 @@ the code of its time; [the manual](../README.md#documentation) describes today's
 [java-sdk-failover](decisions/java-sdk-failover.md),
 [typescript-sdk](decisions/typescript-sdk.md),
 [python-sdk](decisions/python-sdk.md),
+[fallback](decisions/fallback.md),
 [sdks-behind-proxies](decisions/sdks-behind-proxies.md),
 [api-descriptions](decisions/api-descriptions.md),
 [examples](decisions/examples.md),

@@ -1,5 +1,5 @@
 import { waitUntil } from "@callswitch/testing";
-import type { Command, CommandResult, CreateCallCommand, CreateCallResult, Signal } from "@callswitch/sdk";
+import type { Command, CommandResult, CreateCallCommand, CreateCallResult, Fallback, Signal } from "@callswitch/sdk";
 
 export interface CallControl {
   createCall(command: CreateCallCommand): Promise<CreateCallResult>;
@@ -11,9 +11,23 @@ export interface CallControl {
 export async function runCallScenario(control: CallControl): Promise<void> {
   await runMediaScenario(control);
   await runTransferScenario(control);
+  await runFallbackScenario(control);
   await control.createCall({ type: "originate", to: "busy" });
   await control.createCall({ type: "originate", to: "no-answer", ring_timeout_ms: 1 });
   await control.createCall({ type: "originate", to: "2041", max_duration_ms: 1 });
+}
+
+async function runFallbackScenario(control: CallControl): Promise<void> {
+  const fallback: Fallback = {
+    after_ms: 60_000,
+    commands: [{ type: "unhold" }, { type: "answer" }, { type: "hangup" }],
+  };
+  const { call_id } = await control.createCall({ type: "incoming", trunk: "manual", to: "800", fallback });
+  await control.sendCommand(call_id, { type: "set_fallback", fallback: { ...fallback, after_ms: 1 } });
+  // A rejected command does not restart the timeout.
+  await waitUntil("the fallback has ended the call", () =>
+    control.sendCommand(call_id, { type: "dequeue" }).catch((error: Error) => error.message.includes("has ended")),
+  );
 }
 
 async function runMediaScenario(control: CallControl): Promise<void> {
@@ -48,7 +62,7 @@ async function runMediaScenario(control: CallControl): Promise<void> {
     playback_id: prompt.playback_id!,
     ...createSignalFields(),
   });
-  const music = await control.sendCommand(call_id, { type: "play", media: "music.wav" });
+  const music = await control.sendCommand(call_id, { type: "play", media: "music.wav", loop: true });
   await control.sendCommand(call_id, { type: "stop_playback", playback_id: music.playback_id! });
   await control.sendCommand(call_id, {
     type: "gather",

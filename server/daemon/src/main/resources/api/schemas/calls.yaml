@@ -47,6 +47,13 @@ Playback:
     leg_id: {$ref: '#/components/schemas/Name'}
     media: {type: string}
     text: {type: string}
+    loop: {type: boolean}
+PendingFallback:
+  description: A fallback that has not started.
+  type: object
+  required: [after_ms]
+  properties:
+    after_ms: {$ref: '#/components/schemas/TimeoutMs'}
 Recording:
   type: object
   required: [recording_id, started_at, paused]
@@ -80,6 +87,7 @@ CallContext:
     recording: {$ref: '#/components/schemas/Recording'}
     playbacks: {type: array, items: {$ref: '#/components/schemas/Playback'}}
     expires_at: {$ref: '#/components/schemas/Time'}
+    fallback: {$ref: '#/components/schemas/PendingFallback'}
 Call:
   description: A call after the event `sequence`. `successors` are the calls that replaced it.
   allOf:

@@ -29,6 +29,7 @@ CreateCallCommand:
         attributes: {$ref: '#/components/schemas/Attributes'}
         interaction_id: {$ref: '#/components/schemas/Name'}
         max_duration_ms: {$ref: '#/components/schemas/TimeoutMs'}
+        fallback: {$ref: '#/components/schemas/Fallback'}
         trunk_instance:
           description: With `incoming` only, the instance of the trunk that has the phone. A retry may name another, with no effect.
           type: string
@@ -70,6 +71,7 @@ PlayMediaCommand:
       required: [type, media]
       properties:
         type: {type: string, const: play}
+        loop: {type: boolean, description: Repeats the playback until it is stopped.}
         media: {type: string}
         leg_id: {$ref: '#/components/schemas/Name'}
 PlayTextCommand:
@@ -80,6 +82,7 @@ PlayTextCommand:
       required: [type, text]
       properties:
         type: {type: string, const: play}
+        loop: {type: boolean, description: Repeats the playback until it is stopped.}
         text: {type: string}
         leg_id: {$ref: '#/components/schemas/Name'}
 StopPlaybackCommand:
@@ -192,6 +195,50 @@ ConferenceCommand:
         type: {type: string, const: conference}
         other_call_id: {$ref: '#/components/schemas/Name'}
         role: {$ref: '#/components/schemas/ConferenceRole'}
+Fallback:
+  description: The commands that a call runs once it has had no command for `after_ms`, unless two parties are connected. At most 4 KiB.
+  type: object
+  required: [after_ms, commands]
+  properties:
+    after_ms: {$ref: '#/components/schemas/TimeoutMs'}
+    commands: {type: array, minItems: 1, maxItems: 8, items: {$ref: '#/components/schemas/FallbackCommand'}}
+FallbackCommand:
+  description: It has no `request_id` and no `leg_id`. It applies to the customer's leg, or to the whole call.
+  oneOf:
+    - $ref: '#/components/schemas/FallbackLegCommand'
+    - $ref: '#/components/schemas/FallbackTransferCommand'
+    - $ref: '#/components/schemas/DialCommand'
+    - $ref: '#/components/schemas/HangupCommand'
+    - $ref: '#/components/schemas/PlayMediaCommand'
+    - $ref: '#/components/schemas/PlayTextCommand'
+    - $ref: '#/components/schemas/SetAttributesCommand'
+    - $ref: '#/components/schemas/EnqueueCommand'
+FallbackLegCommand:
+  type: object
+  required: [type]
+  properties:
+    type: {type: string, enum: [answer, unhold]}
+    user_data: {type: string}
+FallbackTransferCommand:
+  allOf:
+    - $ref: '#/components/schemas/LegOptions'
+    - type: object
+      required: [type]
+      properties:
+        type: {type: string, const: blind_transfer}
+        user_data: {type: string}
+        to: {$ref: '#/components/schemas/Name'}
+        queue: {$ref: '#/components/schemas/Name'}
+        keep_on_failure: {type: boolean}
+SetFallbackCommand:
+  description: Without `fallback`, it removes that of the call.
+  allOf:
+    - $ref: '#/components/schemas/CommandFields'
+    - type: object
+      required: [type]
+      properties:
+        type: {type: string, const: set_fallback}
+        fallback: {$ref: '#/components/schemas/Fallback'}
 SetRoleCommand:
   allOf:
     - $ref: '#/components/schemas/CommandFields'
@@ -221,6 +268,7 @@ Command:
     - $ref: '#/components/schemas/BlindTransferCommand'
     - $ref: '#/components/schemas/ConferenceCommand'
     - $ref: '#/components/schemas/SetRoleCommand'
+    - $ref: '#/components/schemas/SetFallbackCommand'
 CommandResult:
   description: Names the saved result event, and what the command created.
   type: object

@@ -23,6 +23,7 @@ EventData:
     occurred_at: {$ref: '#/components/schemas/Time'}
     user_data: {type: string}
     stay_answered_at: {$ref: '#/components/schemas/Time'}
+    by_fallback: {type: boolean, description: The call's fallback has sent the command.}
 RelatedCall:
   type: object
   required: [call_id, interaction_id, agent_ids]
@@ -222,6 +223,22 @@ RoleChangedEvent:
         type: {type: string, const: leg.role_changed}
         leg_id: {$ref: '#/components/schemas/Name'}
         data: {$ref: '#/components/schemas/RoleChangedData'}
+FallbackData:
+  description: '`fallback.set` has `fallback` unless it removes it. `fallback.skipped` has the `detail` of a rejected command.'
+  allOf:
+    - $ref: '#/components/schemas/EventData'
+    - type: object
+      properties:
+        fallback: {$ref: '#/components/schemas/PendingFallback'}
+        detail: {type: string}
+FallbackEvent:
+  allOf:
+    - $ref: '#/components/schemas/EventFields'
+    - type: object
+      required: [type, data]
+      properties:
+        type: {type: string, enum: [fallback.set, fallback.started, fallback.skipped]}
+        data: {$ref: '#/components/schemas/FallbackData'}
 LegHangupData:
   description: The billing record of a leg's whole life, in every call.
   allOf:
@@ -443,6 +460,7 @@ CallEvent:
     - $ref: '#/components/schemas/LegCreatedEvent'
     - $ref: '#/components/schemas/LegStateEvent'
     - $ref: '#/components/schemas/RoleChangedEvent'
+    - $ref: '#/components/schemas/FallbackEvent'
     - $ref: '#/components/schemas/CallResynchronizedEvent'
     - $ref: '#/components/schemas/LegHangupEvent'
     - $ref: '#/components/schemas/BillCorrectedEvent'

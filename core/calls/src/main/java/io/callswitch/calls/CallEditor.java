@@ -189,7 +189,7 @@ public final class CallEditor {
 
     /** Emits the result event of {@code command}, and returns the response for further fields. */
     public CommandResult.Builder emitResult(Command command, EventDraft event) {
-        emitEvent(event.setCommand(command.getRequestId(), command.getUserData()));
+        emitEvent(event.setCommand(command));
         return transition.getResult().setCallId(call.getCallId()).setSequence(call.getSequence());
     }
 
@@ -221,7 +221,7 @@ public final class CallEditor {
     ChangedCall finishChange(List<LegDirective> directives) {
         int previousCount = directives.size();
         boolean replaced = created || !call.isActive();
-        boolean deadlineChanged = replaced;
+        boolean deadlineChanged = replaced || call.hasFallback() || initialCall.hasFallback();
         Directives.collectChanges(initialCall, call, events, directives);
         if (movedLegId != null) {
             Directives.collectOne(call, movedLegId, directives);

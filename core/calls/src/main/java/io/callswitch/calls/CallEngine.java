@@ -1,5 +1,6 @@
 package io.callswitch.calls;
 
+import io.callswitch.calls.fallback.Fallbacks;
 import io.callswitch.calls.command.Digits;
 import io.callswitch.calls.command.LegCommands;
 import io.callswitch.calls.command.Playbacks;
@@ -64,6 +65,7 @@ public final class CallEngine {
             case SET_ATTRIBUTES -> RoutingCommands.setAttributes(editor, command);
             case ENQUEUE -> RoutingCommands.enqueueCall(editor, command);
             case DEQUEUE -> RoutingCommands.dequeueCall(editor, command);
+            case SET_FALLBACK -> Fallbacks.setFallback(editor, command);
             case BLIND_TRANSFER -> Splits.transferLeg(transition, editor, command);
             case LEAVE_CONFERENCE -> Splits.leaveConference(transition, editor, command);
             case ORIGINATE, INCOMING, BRIDGE, ATTENDED_TRANSFER, CONFERENCE, TYPE_UNSPECIFIED, UNRECOGNIZED ->

@@ -28,6 +28,11 @@ public final class CallLimits {
     /** The digits of one {@code gather} or {@code send_dtmf}. */
     public static final int MAX_DIGIT_COUNT = 128;
 
+    public static final int MAX_FALLBACK_COMMAND_COUNT = 8;
+
+    /** The encoded size of a fallback. */
+    public static final int MAX_FALLBACK_BYTES = 4 * 1024;
+
     public static final int MAX_TIMEOUT_MILLIS = 7 * 24 * 3600 * 1000;
 
     /** The end of the year 9999, the last time that RFC 3339 can express. */

@@ -1,5 +1,6 @@
 package io.callswitch.calls;
 
+import io.callswitch.calls.fallback.FallbackReducer;
 import io.callswitch.calls.correction.BillCorrections;
 import io.callswitch.calls.encoding.CallPatch;
 import io.callswitch.calls.encoding.CallWriter;
@@ -66,6 +67,9 @@ public final class CallReducer {
         var changes = new CallPatch(call, patch);
         changes.setSequence(previousSequence + 1);
         updateCall(call, event, changes);
+        if (call.hasFallback() || event.getType() == EventType.FALLBACK_SET) {
+            FallbackReducer.applyEvent(call, event, event.getType(), changes);
+        }
         return changes.toCall();
     }
 
@@ -133,6 +137,7 @@ public final class CallReducer {
             case PLAYBACK_STARTED -> changes.addPlayback(event);
             case PLAYBACK_FINISHED -> finishPlayback(call, event, changes);
             case LEG_CREATED -> changes.addLeg(event);
+            case FALLBACK_SET, FALLBACK_STARTED, FALLBACK_SKIPPED -> {}
             case LEG_HANGUP -> {
                 WireLeg leg = getLeg(call, event);
                 changes.recordDeparture(leg, event.getDepartureMicros());

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param call the state after the action
  * @param patch the edits that turn the previous state into {@code call}, or null if {@code call} replaces it
- * @param deadlineChanged false if {@link WireCall#getNextDeadlineMicros} is the same as before
+ * @param deadlineChanged false if {@link WireCall#getNextTimerMicros} is the same as before
  * @param hasDirectives whether the transition has a directive for a leg of this call
  */
 public record ChangedCall(

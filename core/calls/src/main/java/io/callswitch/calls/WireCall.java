@@ -1,5 +1,6 @@
 package io.callswitch.calls;
 
+import io.callswitch.protocol.proto.Fallback;
 import io.callswitch.protocol.CallIds;
 import io.callswitch.protocol.proto.CallState;
 import io.callswitch.protocol.proto.Leg;
@@ -12,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /** An encoded {@link CallState}. */
 public final class WireCall extends WireMessage {
-    public static final int LAST_FIELD = CallState.RELEASED_LEGS_FIELD_NUMBER;
+    public static final int LAST_FIELD = CallState.FALLBACK_DEADLINE_MICROS_FIELD_NUMBER;
 
     /** The result of {@link #getNextDeadlineMicros} for a call with no timer. */
     public static final long NO_DEADLINE = Long.MAX_VALUE;
@@ -106,6 +107,41 @@ public final class WireCall extends WireMessage {
             deadlineMicros = Calls.selectEarlierDeadline(deadlineMicros, leg.getGatherDeadlineMicros());
         }
         return deadlineMicros == 0 ? NO_DEADLINE : deadlineMicros;
+    }
+
+    /** Returns the earlier of {@link #getNextDeadlineMicros} and {@link #getFallbackDueMicros}. */
+    public long getNextTimerMicros() {
+        return Calls.selectEarlierDeadline(getNextDeadlineMicros(), getFallbackDueMicros());
+    }
+
+    public boolean hasFallback() {
+        return hasField(CallState.FALLBACK_FIELD_NUMBER);
+    }
+
+    public Fallback getFallback() {
+        return parseField(CallState.FALLBACK_FIELD_NUMBER, Fallback.parser());
+    }
+
+    public long getFallbackAfterMillis() {
+        return wrapFallback().getLong(Fallback.AFTER_MS_FIELD_NUMBER);
+    }
+
+    public boolean isFallbackRunning() {
+        return wrapFallback().hasField(Fallback.RUNNING_FIELD_NUMBER);
+    }
+
+    private WireMessage wrapFallback() {
+        return getMessage(CallState.FALLBACK_FIELD_NUMBER, Fallback.AWAITED_PLAYBACK_ID_FIELD_NUMBER);
+    }
+
+    /** Returns the time of the fallback's next step, or 0 while there is none or two parties are connected. */
+    public long getFallbackDueMicros() {
+        long deadlineMicros = getLong(CallState.FALLBACK_DEADLINE_MICROS_FIELD_NUMBER);
+        return deadlineMicros == 0 || hasConnectedParties() ? 0 : deadlineMicros;
+    }
+
+    public boolean hasConnectedParties() {
+        return Calls.filterLegs(getLegs(), leg -> leg.isParty() && leg.isAnswered()).size() >= 2;
     }
 
     List<String> getLegIds() {

@@ -7,7 +7,7 @@ import io.callswitch.protocol.wire.WireWriter;
 
 /** An encoded {@link Playback}. */
 public final class WirePlayback extends WireMessage {
-    static final int LAST_FIELD = Playback.TEXT_FIELD_NUMBER;
+    static final int LAST_FIELD = Playback.LOOP_FIELD_NUMBER;
 
     private static final int USUAL_ID_BYTES = 64;
 
@@ -26,6 +26,7 @@ public final class WirePlayback extends WireMessage {
         output.writeString(Playback.LEG_ID_FIELD_NUMBER, command.getLegId());
         output.writeString(Playback.MEDIA_FIELD_NUMBER, command.getMedia());
         output.writeString(Playback.TEXT_FIELD_NUMBER, command.getText());
+        output.writeBoolean(Playback.LOOP_FIELD_NUMBER, command.getLoop());
         return new WirePlayback(output.wrapMessage(0, LAST_FIELD));
     }
 

@@ -2,6 +2,7 @@ package io.callswitch.calls;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.callswitch.calls.fallback.Fallbacks;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.callswitch.calls.json.CallJson;
@@ -149,6 +150,9 @@ final class InMemorySwitch implements CallContext {
             if (call.getNextDeadlineMicros() <= nowMicros) {
                 commitTransition(CallEngine.expireTimers(call, this, _ -> true));
             }
+            while (CallEngine.isDue(getCall(call.getCallId()).getFallbackDueMicros(), nowMicros)) {
+                commitTransition(Fallbacks.runNextStep(getCall(call.getCallId()), this));
+            }
         }
     }
 
@@ -202,8 +206,7 @@ final class InMemorySwitch implements CallContext {
             assertThat(patched.toByteArray()).isEqualTo(call.toByteArray());
         }
         if (!change.deadlineChanged() && !change.created()) {
-            assertThat(call.getNextDeadlineMicros())
-                    .isEqualTo(getCall(call.getCallId()).getNextDeadlineMicros());
+            assertThat(call.getNextTimerMicros()).isEqualTo(getCall(call.getCallId()).getNextTimerMicros());
         }
         calls.put(call.getCallId(), call.decodeState());
         if (expectsLateSignals) {

@@ -100,7 +100,8 @@ final class ReferenceModel {
                 requireState(call.enqueued);
                 dequeueCall(call);
             }
-            case "set_role" -> {
+            case "set_fallback" -> emitEvent(call, "fallback.set", "");
+ case "set_role" -> {
                 requireState(
                         call.conference && !leg.role.equals(command.get("role").asString()));
                 boolean wasAudible = leg.isAudible();

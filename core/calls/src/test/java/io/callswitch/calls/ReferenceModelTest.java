@@ -38,10 +38,10 @@ class ReferenceModelTest {
         }
         assertThat(acceptedCommandTypes).containsExactlyInAnyOrderElementsOf(EnumNames.COMMAND_TYPES.getNames());
         // Only a recovery causes call.resynchronized, only an outage of a trunk bill.corrected, and only an adapter
-        // leg.media_changed.
+        // leg.media_changed. FallbacksTest runs fallbacks.
         assertThat(emittedEventTypes)
                 .containsExactlyInAnyOrderElementsOf(EnumNames.EVENT_TYPES.getNames().stream()
-                        .filter(name -> !List.of("call.resynchronized", "bill.corrected", "leg.media_changed")
+                        .filter(name -> !List.of("call.resynchronized", "bill.corrected", "leg.media_changed", "fallback.started", "fallback.skipped")
                                 .contains(name))
                         .toList());
     }

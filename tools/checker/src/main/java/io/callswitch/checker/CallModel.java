@@ -19,6 +19,7 @@ final class CallModel {
     final boolean complete;
 
     final ReleaseCauses releaseCauses = new ReleaseCauses();
+    final FallbackRules fallback = new FallbackRules();
 
     /** The legs that hung up in this call with an estimate. */
     final List<EstimatedLeg> estimatedLegs = new ArrayList<>(0);

@@ -38,7 +38,8 @@ final class CommandLedger {
             entry("conference", List.of("call.joined")),
             entry("blind_transfer", List.of("call.split")),
             entry("leave_conference", List.of("call.split")),
-            entry("set_role", List.of("leg.role_changed")));
+            entry("set_fallback", List.of("fallback.set")),
+entry("set_role", List.of("leg.role_changed")));
 
     private final Findings findings;
     private final Map<String, PendingCommand> pendingCommands = new LinkedHashMap<>();

@@ -124,6 +124,8 @@ record EventParser(JsonReader reader) {
         String sourceCallId = null;
         String role = "";
         String trunk = "";
+long fallbackAfterMs = 0;
+boolean byFallback = false;
         reader.beginObject();
         for (String name = reader.readName(); name != null; name = reader.readName()) {
             switch (name) {
@@ -160,7 +162,10 @@ record EventParser(JsonReader reader) {
                 case "recording_id" -> recordingId = reader.readString();
                 case "role" -> role = reader.readSymbol();
                 case "trunk" -> trunk = reader.readSymbol();
-                case "stay_id" -> stayId = reader.readString();
+                case "fallback" -> fallbackAfterMs = readData().fallbackAfterMs();
+case "after_ms" -> fallbackAfterMs = reader.readLong();
+case "by_fallback" -> byFallback = reader.readBoolean();
+case "stay_id" -> stayId = reader.readString();
                 case "source_call_id" -> sourceCallId = reader.readString();
                 default -> reader.skipValue();
             }
@@ -199,8 +204,7 @@ record EventParser(JsonReader reader) {
                 recordingId,
                 stayId,
                 sourceCallId,
-                role,
-                trunk);
+                role, trunk, fallbackAfterMs, byFallback);
     }
 
     private RelatedCall readRelatedCall() {

@@ -43,7 +43,11 @@ final class ReleaseCauses {
         }
     }
 
-    long getExpiresAtMicros() {
+    boolean isParty(String legId) {
+return !inaudibleLegIds.contains(legId);
+}
+
+long getExpiresAtMicros() {
         return expiresAtMicros;
     }
 

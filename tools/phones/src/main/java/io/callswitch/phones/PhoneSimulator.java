@@ -131,7 +131,9 @@ public final class PhoneSimulator {
         for (Directive.Playback playback : TrunkLeg.findNewPlaybacks(previous, directive)) {
             long durationMicros =
                     Math.max(MEDIA_DURATION_MICROS, playback.getText().length() * SPEECH_MICROS_PER_CHARACTER);
-            startTimer(leg, playback.getPlaybackId(), durationMicros);
+            if (!playback.getLoop()) {
+startTimer(leg, playback.getPlaybackId(), durationMicros);
+}
         }
     }
 

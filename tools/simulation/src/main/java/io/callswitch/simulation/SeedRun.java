@@ -4,7 +4,8 @@ import static io.callswitch.simulation.cluster.SimulationSettings.SECOND_MICROS;
 
 import io.callswitch.calls.WireCall;
 import io.callswitch.calls.json.EnumNames;
-import io.callswitch.protocol.proto.CallState;
+import io.callswitch.protocol.Problem;
+import io.callswitch.protocol.Result;
 import io.callswitch.protocol.proto.Event;
 import io.callswitch.protocol.proto.Role;
 import io.callswitch.simulation.client.ApiClient;
@@ -109,15 +110,22 @@ public final class SeedRun {
                 SimulatedMachine.WALL_ORIGIN_MICROS + cluster.getSimulation().getNowMicros();
         cluster.runUntil(
                 () -> cluster.getHistory().getLiveCalls().stream()
-                        .allMatch(call -> WireCall.encodeState(call).getNextDeadlineMicros() > wallMicros),
+                        .allMatch(call -> WireCall.encodeState(call).getNextTimerMicros() > wallMicros),
                 () -> "every due timer has fired");
         cluster.runUntilDelivered();
     }
 
+    /** A fallback may have transferred the call meanwhile. */
+    private void endCall(String callId) {
+        client.submitCommand(callId, client.parseCommand("{'type':'hangup'}"), result -> {
+            if (result instanceof Result.Failure<?>(Problem problem)) {
+                problem.successors().forEach(this::endCall);
+            }
+        });
+    }
+
     private void endAllCalls() {
-        for (CallState call : cluster.getHistory().getLiveCalls()) {
-            client.submitCommand(call.getCallId(), client.parseCommand("{'type':'hangup'}"), _ -> {});
-        }
+        cluster.getHistory().getLiveCalls().forEach(call -> endCall(call.getCallId()));
         client.runUntilIdle();
         cluster.runUntil(() -> cluster.getHistory().getLiveCalls().isEmpty(), () -> "every call has ended");
         requireZero(Role.SWITCH, "owned_calls");

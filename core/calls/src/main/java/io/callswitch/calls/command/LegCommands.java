@@ -52,7 +52,8 @@ public final class LegCommands {
         call.setAddresses(command.getFrom(), command.getTo())
                 .setQueue(command.getQueue())
                 .setEndDeadlineMicros(computeDeadline(nowMicros, command.getMaxDurationMs()))
-                .setFromCustomer(leg.isInbound() && command.getAgentId().isEmpty());
+                .setFromCustomer(leg.isInbound() && command.getAgentId().isEmpty())
+.setFallback(command.hasFallback() ? command.getFallback() : null, nowMicros);
         var event = createLegEvent(EventType.CALL_CREATED, leg.legId())
                 .setReason(leg.isInbound() ? Reason.INCOMING : Reason.ORIGINATE);
         transition

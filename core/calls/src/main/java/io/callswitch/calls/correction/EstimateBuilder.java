@@ -71,6 +71,8 @@ public final class EstimateBuilder {
                 .clearAttributes()
                 .clearPlaybacks()
                 .clearRecording()
+.clearFallback()
+.clearFallbackDeadlineMicros()
                 .clearReleasedLegs()
                 .clearEndedInheritedLegIds();
         for (Leg.Builder leg : reduced.getLegsBuilderList()) {

@@ -1,5 +1,6 @@
 package io.callswitch.calls.encoding;
 
+import io.callswitch.protocol.proto.Fallback;
 import io.callswitch.calls.WireCall;
 import io.callswitch.calls.WireEvent;
 import io.callswitch.calls.WireLeg;
@@ -64,6 +65,20 @@ public final class CallPatch {
         if (timeMicros > call.getLong(field)) {
             editor.setFixed64(field, timeMicros);
         }
+    }
+
+    /** A {@code fallback} with no command removes the call's. */
+    public void setFallback(Fallback fallback, long deadlineMicros) {
+        if (fallback.getCommandsCount() == 0) {
+            editor.clearField(CallState.FALLBACK_FIELD_NUMBER);
+        } else {
+            editor.setMessage(CallState.FALLBACK_FIELD_NUMBER, fallback);
+        }
+        setFallbackDeadline(fallback.getCommandsCount() == 0 ? 0 : deadlineMicros);
+    }
+
+    public void setFallbackDeadline(long deadlineMicros) {
+        editor.setFixed64(CallState.FALLBACK_DEADLINE_MICROS_FIELD_NUMBER, deadlineMicros);
     }
 
     public void clearQueueStay() {

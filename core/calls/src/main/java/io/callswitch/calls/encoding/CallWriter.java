@@ -1,5 +1,8 @@
 package io.callswitch.calls.encoding;
 
+import org.jspecify.annotations.Nullable;
+import io.callswitch.calls.fallback.Fallbacks;
+import io.callswitch.protocol.proto.Fallback;
 import io.callswitch.calls.Successor;
 import io.callswitch.calls.WireCall;
 import io.callswitch.protocol.proto.Attribute;
@@ -148,6 +151,15 @@ public final class CallWriter {
 
     public CallWriter setConnectedThroughMicros(long timeMicros) {
         output.writeFixed64(CallState.CONNECTED_THROUGH_MICROS_FIELD_NUMBER, timeMicros);
+        return this;
+    }
+
+    /** Sets {@code fallback}, unless it is null, with a timeout that starts at {@code nowMicros}. */
+    public CallWriter setFallback(@Nullable Fallback fallback, long nowMicros) {
+        if (fallback != null) {
+            output.writeMessage(CallState.FALLBACK_FIELD_NUMBER, fallback);
+            output.writeFixed64(CallState.FALLBACK_DEADLINE_MICROS_FIELD_NUMBER, Fallbacks.computeDeadlineMicros(fallback.getAfterMs(), nowMicros));
+        }
         return this;
     }
 

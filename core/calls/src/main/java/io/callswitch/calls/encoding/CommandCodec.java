@@ -51,6 +51,11 @@ public final class CommandCodec {
             output.writeMessage(Command.HEADERS_FIELD_NUMBER, command.getHeaders(index));
         }
         output.writeString(Command.LEG_MEDIA_FIELD_NUMBER, command.getLegMedia());
+        if (command.hasFallback()) {
+            output.writeMessage(Command.FALLBACK_FIELD_NUMBER, command.getFallback());
+        }
+        output.writeBoolean(Command.LOOP_FIELD_NUMBER, command.getLoop());
+        output.writeBoolean(Command.IS_FALLBACK_FIELD_NUMBER, command.getIsFallback());
         return output;
     }
 

@@ -92,6 +92,7 @@ public final class DirectiveWriter {
         output.copyField(Directive.Playback.PLAYBACK_ID_FIELD_NUMBER, playback, Playback.PLAYBACK_ID_FIELD_NUMBER);
         output.copyField(Directive.Playback.MEDIA_FIELD_NUMBER, playback, Playback.MEDIA_FIELD_NUMBER);
         output.copyField(Directive.Playback.TEXT_FIELD_NUMBER, playback, Playback.TEXT_FIELD_NUMBER);
+        output.copyField(Directive.Playback.LOOP_FIELD_NUMBER, playback, Playback.LOOP_FIELD_NUMBER);
         output.endContent(start);
     }
 }

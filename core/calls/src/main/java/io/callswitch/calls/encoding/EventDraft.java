@@ -1,5 +1,7 @@
 package io.callswitch.calls.encoding;
 
+import io.callswitch.protocol.proto.Command;
+import io.callswitch.protocol.proto.Fallback;
 import io.callswitch.calls.CallContext;
 import io.callswitch.calls.WireCall;
 import io.callswitch.calls.WireEvent;
@@ -21,6 +23,8 @@ public final class EventDraft {
     private String sourceCallId = "";
     private String gatherId = "";
     private boolean recordsHoldVersion;
+    private boolean isFallback;
+    private @Nullable Fallback fallback;
     private long signalSequence;
     private long stayAnsweredAtMicros;
     private long typedAtMicros;
@@ -48,9 +52,15 @@ public final class EventDraft {
         return this;
     }
 
-    public EventDraft setCommand(String newRequestId, String newUserData) {
-        requestId = newRequestId;
-        userData = newUserData;
+    public EventDraft setCommand(Command command) {
+        requestId = command.getRequestId();
+        userData = command.getUserData();
+        isFallback = command.getIsFallback();
+        return this;
+    }
+
+    public EventDraft setFallback(Fallback newFallback) {
+        fallback = newFallback.getCommandsCount() == 0 ? null : newFallback;
         return this;
     }
 
@@ -161,6 +171,10 @@ public final class EventDraft {
         output.writeFixed64(Event.TYPED_AT_MICROS_FIELD_NUMBER, typedAtMicros);
         output.writeString(Event.GATHER_ID_FIELD_NUMBER, gatherId);
         output.writeBoolean(Event.RECORDS_HOLD_VERSION_FIELD_NUMBER, recordsHoldVersion);
+        output.writeBoolean(Event.IS_FALLBACK_FIELD_NUMBER, isFallback);
+        if (fallback != null) {
+            output.writeMessage(Event.FALLBACK_FIELD_NUMBER, fallback);
+        }
         return new WireEvent(output.wrapMessage(output.endContent(start), WireEvent.LAST_FIELD), type, legId);
     }
 

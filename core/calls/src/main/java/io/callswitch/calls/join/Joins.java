@@ -2,6 +2,8 @@ package io.callswitch.calls.join;
 
 import static io.callswitch.calls.encoding.EventDraft.createEvent;
 
+import io.callswitch.calls.fallback.Fallbacks;
+import io.callswitch.protocol.proto.Fallback;
 import io.callswitch.calls.Attributes;
 import io.callswitch.calls.CallEditor;
 import io.callswitch.calls.CallEngine;
@@ -175,11 +177,13 @@ public final class Joins {
                         || other.isPartyConference()
                 : supervisedSource.isPartyConference();
         ReleasePolicy newPolicy = partyConference ? ReleasePolicy.KEEP : Hangups.selectReleasePolicy(command);
+        Fallback fallback = Fallbacks.findInheritable(addressed);
         return target.setReleasePolicy(supervisedSource == null ? newPolicy : supervisedSource.getReleasePolicy())
                 .setCaller(caller.equals(from) ? "" : caller)
                 .setFromCustomer(callerSide.isFromCustomer())
                 .setSupervised(!conferenceId.isEmpty() && !partyConference)
                 .setConnectedThroughMicros(nowMicros)
+.setFallback(fallback == null ? Fallbacks.findInheritable(other) : fallback, nowMicros)
                 .toCall(CallIds.parseCallNumber(targetId));
     }
 

@@ -3,6 +3,8 @@ package io.callswitch.calls.join;
 import static io.callswitch.calls.encoding.EventDraft.createEvent;
 import static io.callswitch.calls.encoding.EventDraft.createLegEvent;
 
+import io.callswitch.calls.fallback.Fallbacks;
+import io.callswitch.protocol.proto.Fallback;
 import io.callswitch.calls.CallEditor;
 import io.callswitch.calls.Calls;
 import io.callswitch.calls.Directives;
@@ -66,6 +68,10 @@ public final class Splits {
                     .setFromCustomer(true);
         } else if (Customers.isCustomer(leg)) {
             moved.setCaller(leg.getPhoneNumber());
+        }
+        Fallback fallback = Fallbacks.findInheritable(sourceEditor.getCall());
+        if (fallback != null) {
+            moved.setFallback(fallback).setFallbackDeadlineMicros(Fallbacks.computeDeadlineMicros(fallback.getAfterMs(), transition.getNowMicros()));
         }
         List<Leg> otherLegs = source.getLegsList().stream()
                 .filter(other -> !leg.hasId(other.getLegId()))

@@ -76,6 +76,7 @@ public final class CallJson {
             output.writeObjects("playbacks", call, CallState.PLAYBACKS_FIELD_NUMBER, CallJson::writePlayback);
         }
         output.writeOptionalTime("expires_at", call.getLong(CallState.END_DEADLINE_MICROS_FIELD_NUMBER));
+        FallbackJson.writeFallback(output, call, CallState.FALLBACK_FIELD_NUMBER);
     }
 
     /** Writes what a leg has in common with its bill. */
@@ -115,6 +116,9 @@ public final class CallJson {
         output.writeOptionalString("leg_id", playback, Playback.LEG_ID_FIELD_NUMBER);
         output.writeOptionalString("media", playback, Playback.MEDIA_FIELD_NUMBER);
         output.writeOptionalString("text", playback, Playback.TEXT_FIELD_NUMBER);
+        if (playback.hasField(Playback.LOOP_FIELD_NUMBER)) {
+            output.writeBoolean("loop", true);
+        }
     }
 
     static void writeGather(JsonOutput output, WireMessage gather) {

@@ -69,9 +69,13 @@ public final class CommandJson {
         var fields = new FieldReader(body);
         Command.Builder command = Command.newBuilder()
                 .setType(fields.requireEnum("type", EnumNames.COMMAND_TYPES))
-                .setRequestId(readRequestId(fields, idempotencyKey))
-                .setUserData(fields.readText("user_data"));
-        readArguments(fields, command);
+                .setRequestId(readRequestId(fields, idempotencyKey));
+        return completeCommand(body, fields, command);
+    }
+
+    /** Reads the remaining fields of {@code body} into {@code command}, which has its type. */
+    static Command completeCommand(RequestObject body, FieldReader fields, Command.Builder command) {
+        readArguments(fields, command.setUserData(fields.readText("user_data")));
         fields.rejectUnknownFields();
         return normalizeNumbers(command.build(), body.hasValue("to"));
     }
@@ -93,10 +97,10 @@ public final class CommandJson {
         switch (command.getType()) {
             case ORIGINATE -> readCreation(fields, command);
             case INCOMING -> readIncoming(fields, command);
-            case ANSWER, HOLD, UNHOLD, MUTE, UNMUTE, STOP_GATHER, LEAVE_CONFERENCE ->
-                command.setLegId(fields.requireName("leg_id"));
+            case ANSWER, HOLD, UNHOLD, MUTE, UNMUTE, STOP_GATHER, LEAVE_CONFERENCE -> readLegId(fields, command);
             case DIAL -> readLegOptions(fields, command.setTo(fields.requireName("to")));
             case HANGUP -> command.setLegId(fields.readName("leg_id")).setCause(fields.readCause());
+            case SET_FALLBACK -> FallbackJson.readFallback(fields, command);
             case PLAY -> readPlayback(fields, command);
             case STOP_PLAYBACK ->
                 command.setPlaybackId(fields.requireName("playback_id")).setLegId(fields.readName("leg_id"));
@@ -124,6 +128,11 @@ public final class CommandJson {
         }
     }
 
+    /** A fallback's command gets its leg when it runs. */
+    private static Command.Builder readLegId(FieldReader fields, Command.Builder command) {
+        return command.getIsFallback() ? command : command.setLegId(fields.requireName("leg_id"));
+    }
+
     private static String readRequestId(FieldReader fields, @Nullable String idempotencyKey) {
         String requestId = fields.readText("request_id");
         if (requestId.isEmpty()) {
@@ -142,6 +151,7 @@ public final class CommandJson {
         command.setQueue(fields.readLabel("queue"))
                 .setInteractionId(fields.readLabel("interaction_id"))
                 .setMaxDurationMs(fields.readTimeoutMillis("max_duration_ms"));
+        FallbackJson.readFallback(fields, command);
         RequestObject attributes = fields.readObject("attributes");
         if (attributes != null) {
             command.addAllAttributes(convertAttributes(attributes));
@@ -171,7 +181,7 @@ public final class CommandJson {
     private static void readPlayback(FieldReader fields, Command.Builder command) {
         command.setLegId(fields.readName("leg_id"))
                 .setMedia(fields.readText("media"))
-                .setText(fields.readText("text"));
+                .setText(fields.readText("text")).setLoop(fields.readBoolean("loop"));
         if (command.getMedia().isEmpty() == command.getText().isEmpty()) {
             throw createInvalidRequest("play requires exactly one of media and text.");
         }
@@ -196,8 +206,7 @@ public final class CommandJson {
     }
 
     private static void readBlindTransfer(FieldReader fields, Command.Builder command) {
-        command.setLegId(fields.requireName("leg_id"))
-                .setTo(fields.readName("to"))
+        readLegId(fields, command).setTo(fields.readName("to"))
                 .setQueue(fields.readLabel("queue"))
                 .setKeepOnFailure(fields.readBoolean("keep_on_failure"));
         readLegOptions(fields, command);

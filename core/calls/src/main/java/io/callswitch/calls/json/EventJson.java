@@ -98,6 +98,10 @@ public final class EventJson {
             output.writeObject(
                     "call", output.readMessage(event, Event.CALL_CONTEXT_FIELD_NUMBER), CallJson::writeContent);
         }
+        FallbackJson.writeFallback(output, event, Event.FALLBACK_FIELD_NUMBER);
+        if (event.hasField(Event.IS_FALLBACK_FIELD_NUMBER)) {
+            output.writeBoolean("by_fallback", true);
+        }
         output.writeOptionalString("gather_id", event, Event.GATHER_ID_FIELD_NUMBER);
         output.writeOptionalTime("stay_answered_at", event.getLong(Event.STAY_ANSWERED_AT_MICROS_FIELD_NUMBER));
         output.writeOptionalTime("occurred_at", event.getLong(Event.OCCURRED_AT_MICROS_FIELD_NUMBER));
@@ -117,6 +121,7 @@ public final class EventJson {
         return switch (type) {
             case DTMF_SENT -> "digits";
             case DTMF_RECEIVED -> "digit";
+            case FALLBACK_SKIPPED -> "detail";
             default -> "text";
         };
     }

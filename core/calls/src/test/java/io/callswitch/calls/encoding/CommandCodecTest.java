@@ -2,6 +2,7 @@ package io.callswitch.calls.encoding;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Message;
 import io.callswitch.protocol.proto.Command;
@@ -39,6 +40,7 @@ class CommandCodecTest {
                 case INT -> 1000 + field.getNumber();
                 case LONG -> 1000L + field.getNumber();
                 case BOOLEAN -> true;
+case BYTE_STRING -> ByteString.copyFromUtf8(field.getName());
                 case ENUM -> field.getEnumType().getValues().getLast();
                 default -> setAllFields(message.newBuilderForField(field));
             };

@@ -58,7 +58,13 @@ final class CallMirror {
             call.withObjectProperty("queue_stay").set("answered_at", data.remove("stay_answered_at"));
         }
         switch (event.get("type").asString()) {
-            case "call.attributes_changed" ->
+            case "fallback.set" -> {
+call.remove("fallback");
+if (data.has("fallback")) {
+call.set("fallback", data.get("fallback"));
+}
+}
+case "call.attributes_changed" ->
                 call.withObjectProperty("attributes")
                         .setAll((ObjectNode) data.get("attributes"))
                         .removeNulls();

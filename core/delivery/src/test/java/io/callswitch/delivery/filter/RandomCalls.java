@@ -49,7 +49,8 @@ final class RandomCalls implements CallContext {
             "'conference',$other",
             "'attended_transfer',$other,'drop_leg_ids':['$id']",
             "'set_role',$leg,'role':'monitor'",
-            "'leave_conference',$leg",
+            "'set_fallback','fallback':{'after_ms':1$n,'commands':[{'type':'hangup'}]}",
+"'leave_conference',$leg",
             "'blind_transfer',$leg,'queue':'q$n'",
             "'blind_transfer',$leg,'agent_id':'a$n'");
 

@@ -35,6 +35,7 @@ final class CallTimers {
     private final TaskQueue tasks;
     private final CallLocks locks;
     private final ReleaseWaits releaseWaits;
+    private final FallbackRunner fallbacks;
     private final Long2LongOpenHashMap deadlinesByCall = new Long2LongOpenHashMap();
 
     /** The deadlines through {@code horizonMicros}. Nearly all later ones are canceled before they need an order. */
@@ -50,6 +51,7 @@ final class CallTimers {
         this.tasks = tasks;
         this.locks = locks;
         this.releaseWaits = releaseWaits;
+        fallbacks = new FallbackRunner(node, proposer);
         releaseWaits.setReportListener(this::resumeCall);
         deadlinesByCall.defaultReturnValue(WireCall.NO_DEADLINE);
         advanceHorizon(node.getWallMicros());
@@ -87,8 +89,8 @@ final class CallTimers {
                 return;
             }
             WireCall call = Objects.requireNonNull(proposer.findCall(deadline.callNumber()));
-            if (locks.findLock(call) == null) {
-                expireTimers(call, /* polling= */ true);
+            if (locks.findLock(call) == null && !expireTimers(call, /* polling= */ true) && call.hasFallback()) {
+                fallbacks.runIfDue(call);
             }
         }
     }

@@ -78,6 +78,7 @@ public final class OwnerCounters {
         PRESUMED_ABORTS("Locks of transactions that were neither running nor decided."),
         JOIN_INQUIRIES("Questions to a coordinator about an old lock."),
         TIMER_EXPIRIES("Entries that a ring, gather or duration timer caused."),
+        FALLBACKS("Fallbacks that started, because their call had no command."),
         LOST_LEG_ENTRIES("Entries that ended legs whose trunk timed out or restarted."),
         CORRECTED_BILLS("Estimated bills that were corrected after their trunk returned."),
         CALLS_LOST("Calls that were closed because a recovery lost some of their entries."),

@@ -1,5 +1,6 @@
 package io.callswitch.shard.state;
 
+import java.util.Objects;
 import com.google.protobuf.ByteString;
 import io.callswitch.calls.WireCall;
 import io.callswitch.calls.WireLeg;
@@ -226,7 +227,7 @@ public final class ShardState {
         if (outcome != null) {
             addOutcome(outcome);
         }
-        int applicationKey = outcome == null ? 0 : outcome.applicationKey();
+        int applicationKey = outcome == null ? getSplitApplicationKey(entry) : outcome.applicationKey();
         CallRecord releasingCall = entry.hasReleaseFields() && entry.getChangeCount() > 0
                 ? calls.findActiveCall(entry.getChange(0).number())
                 : null;
@@ -246,6 +247,13 @@ public final class ShardState {
             cleanup.getTrunkProgressList().forEach(trunkProgress::putRecord);
             cleanup.getFinishedEstimateKeysList().forEach(estimates::removeEstimate);
         }
+    }
+
+    /** A fallback's split has no outcome, and counts as an action of the application to which its source is charged. */
+    private int getSplitApplicationKey(WireEntry entry) {
+        return entry.getControl().getPassesAncestorIds()
+                ? Objects.requireNonNull(calls.findActiveCall(entry.getChange(0).number())).getApplicationKey()
+                : 0;
     }
 
     private void applyJoinStep(JoinStep step) {

@@ -32,7 +32,7 @@ public record WireChange(
                 patch == null ? call.createReader() : patch.createReader(),
                 patch == null ? 0 : call.getSizeBytes(),
                 change.created(),
-                change.deadlineChanged() || adopted ? call.getNextDeadlineMicros() : 0,
+                change.deadlineChanged() || adopted ? call.getNextTimerMicros() : 0,
                 change.hasDirectives());
     }
 

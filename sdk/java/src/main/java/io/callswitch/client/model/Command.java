@@ -1,5 +1,6 @@
 package io.callswitch.client.model;
 
+import java.util.Arrays;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
@@ -69,6 +70,11 @@ public final class Command {
 
     public static Command playText(String text) {
         return ofType("play").with("text", text);
+    }
+
+    /** Replaces the call's fallback with that of {@link #withFallback}, or else removes it. */
+    public static Command setFallback() {
+        return ofType("set_fallback");
     }
 
     public static Command stopPlayback(String playbackId) {
@@ -196,6 +202,20 @@ public final class Command {
 
     public Command withMaxDuration(Duration duration) {
         return with("max_duration_ms", duration.toMillis());
+    }
+
+    /**
+     * Makes the call run {@code commands} once it has had no command for {@code timeout}. They name no leg, so create an {@code answer}
+     * or a {@code blind_transfer} with {@link #ofType}.
+     */
+    public Command withFallback(Duration timeout, Command... commands) {
+        List<Map<String, Object>> bodies = Arrays.stream(commands).map(command -> command.fields.toMap()).toList();
+        return with("fallback", Map.of("after_ms", timeout.toMillis(), "commands", bodies));
+    }
+
+    /** Repeats a playback until it is stopped. */
+    public Command withLoop() {
+        return with("loop", true);
     }
 
     public Command withGatherTimeout(Duration timeout) {

@@ -39,7 +39,8 @@ final class RandomCommands {
         String fields = drawDestination()
                 + includeSometimes(drawQueue())
                 + includeSometimes(drawAttributes())
-                + includeSometimes(drawTimeout("max_duration_ms"));
+                + includeSometimes(drawTimeout("max_duration_ms"))
++ includeSometimes(drawFallback());
         return formatCommand(cluster.pickRandom(CREATION_TYPES), fields);
     }
 
@@ -71,7 +72,8 @@ final class RandomCommands {
             }
             case BLIND_TRANSFER -> leg + (random.nextBoolean() ? drawDestination() : drawQueue());
             case CONFERENCE -> formatField("other_call_id", drawTargetId(other)) + includeSometimes(drawRole());
-            case SET_ROLE -> leg + drawRole();
+            case SET_FALLBACK -> random.nextInt(4) == 0 ? "" : drawFallback();
+case SET_ROLE -> leg + drawRole();
             default -> "";
         };
         return formatCommand(typeName, fields);
@@ -106,6 +108,15 @@ final class RandomCommands {
                 + includeSometimes(formatField("agent_id", cluster.pickRandom(AGENT_IDS)))
                 + includeSometimes(",'keep_alone':true")
                 + includeSometimes(drawTimeout("ring_timeout_ms"));
+    }
+
+    private String drawFallback() {
+        String last = cluster.pickRandom(List.of(
+                formatCommand("hangup", ""),
+                formatCommand("blind_transfer", drawDestination()),
+                formatCommand("dial", drawDestination()),
+                formatCommand("enqueue", drawQueue())));
+        return ",'fallback':{'commands':[{'type':'answer'}," + includeSometimes("{'type':'play','text':'Hello','loop':" + random.nextBoolean() + "},") + last + "]" + drawTimeout("after_ms") + "}";
     }
 
     private String drawQueue() {

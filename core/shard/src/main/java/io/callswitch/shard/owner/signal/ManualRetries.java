@@ -109,6 +109,10 @@ public final class ManualRetries {
                 && node.actionClock().getWallMicros() - leg.getCreatedAtMicros() > elapsedMicros + MIN_OUTAGE_MICROS;
     }
 
+    public boolean isInRetryPeriod() {
+        return getMicrosSinceOutage() < RETRY_PERIOD_MICROS;
+    }
+
     private long getMicrosSinceOutage() {
         long nowMicros = node.actionClock().getMonotonicMicros();
         return isStalled(nowMicros) ? 0 : nowMicros - outageEndMicros;
