@@ -78,7 +78,7 @@ public final class CallEditor {
         EndTime cause = getReleaseCause();
         if (endsLostLegs) {
             transition.obtainEstimate().addBill(leg.getLegId(), getNowMicros());
-        } else if (!cause.estimated() && overtakenHangupMicros == Long.MAX_VALUE) {
+        } else if (!cause.estimated() && (overtakenHangupMicros == Long.MAX_VALUE || end.estimated())) {
             transition.obtainEstimate().addBill(leg.getLegId(), end.estimated() ? cause.micros() : end.micros());
         }
     }

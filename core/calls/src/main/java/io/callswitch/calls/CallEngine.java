@@ -1,11 +1,11 @@
 package io.callswitch.calls;
 
-import io.callswitch.calls.fallback.Fallbacks;
 import io.callswitch.calls.command.Digits;
 import io.callswitch.calls.command.LegCommands;
 import io.callswitch.calls.command.Playbacks;
 import io.callswitch.calls.command.Recordings;
 import io.callswitch.calls.command.RoutingCommands;
+import io.callswitch.calls.fallback.Fallbacks;
 import io.callswitch.calls.hangup.EndTime;
 import io.callswitch.calls.hangup.Hangups;
 import io.callswitch.calls.join.Joins;

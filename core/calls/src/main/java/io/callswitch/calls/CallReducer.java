@@ -1,10 +1,10 @@
 package io.callswitch.calls;
 
-import io.callswitch.calls.fallback.FallbackReducer;
 import io.callswitch.calls.correction.BillCorrections;
 import io.callswitch.calls.encoding.CallPatch;
 import io.callswitch.calls.encoding.CallWriter;
 import io.callswitch.calls.encoding.LegPatch;
+import io.callswitch.calls.fallback.FallbackReducer;
 import io.callswitch.calls.legacy.TimedInput;
 import io.callswitch.calls.signal.ReleasedLegs;
 import io.callswitch.calls.signal.SignalResult;

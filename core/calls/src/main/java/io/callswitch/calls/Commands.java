@@ -20,7 +20,11 @@ public final class Commands {
 
     /** Returns whether an owner of release 0.3.0 would ignore a part of {@code command}. */
     public static boolean needsFormat4(Command command) {
-        return command.getHeadersCount() > 0 || !command.getLegMedia().isEmpty() || command.hasFallback() || command.getLoop() || command.getType() == Command.Type.SET_FALLBACK;
+        return command.getHeadersCount() > 0
+                || !command.getLegMedia().isEmpty()
+                || command.hasFallback()
+                || command.getLoop()
+                || command.getType() == Command.Type.SET_FALLBACK;
     }
 
     /**

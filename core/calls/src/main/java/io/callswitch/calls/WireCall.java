@@ -1,8 +1,8 @@
 package io.callswitch.calls;
 
-import io.callswitch.protocol.proto.Fallback;
 import io.callswitch.protocol.CallIds;
 import io.callswitch.protocol.proto.CallState;
+import io.callswitch.protocol.proto.Fallback;
 import io.callswitch.protocol.proto.Leg;
 import io.callswitch.protocol.proto.QueueStay;
 import io.callswitch.protocol.proto.Recording;
@@ -141,7 +141,9 @@ public final class WireCall extends WireMessage {
     }
 
     public boolean hasConnectedParties() {
-        return Calls.filterLegs(getLegs(), leg -> leg.isParty() && leg.isAnswered()).size() >= 2;
+        return Calls.filterLegs(getLegs(), leg -> leg.isParty() && leg.isAnswered())
+                        .size()
+                >= 2;
     }
 
     List<String> getLegIds() {

@@ -173,6 +173,19 @@ class BillCorrectionsTest extends CallFixture {
     }
 
     /** The trunk returns, and releases the phone, at second 72. */
+    @Test
+    void correctsUnconfirmedLegThatDelayedHangupEndsAtLaterJoin() {
+        String caller = createCaller();
+        String agent = answerLeg(createAgent("a"));
+        advanceTo(20);
+        joinCalls(caller, "'bridge'", agent);
+        cutOff(caller);
+        advanceTo(22);
+        sendSignalAt(agent, "'hangup'", -12_000);
+
+        assertThat(correctBills()).containsEntry(caller, "peer_hangup switch 20000");
+    }
+
     private void cutOff(String legId) {
         node.watermarkMicrosByLegId.put(legId, toMicros(2));
         recordsByLegId.put(

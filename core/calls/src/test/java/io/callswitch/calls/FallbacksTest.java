@@ -30,12 +30,16 @@ class FallbacksTest extends CallFixture {
     @Test
     void skipsRejectedCommandAndDoesNotWaitForLoop() {
         String caller = createCaller();
-        setFallback(caller, 1_000, "{'type':'answer'},{'type':'play','media':'music','loop':true},{'type':'enqueue','queue':'q'}");
+        setFallback(
+                caller,
+                1_000,
+                "{'type':'answer'},{'type':'play','media':'music','loop':true},{'type':'enqueue','queue':'q'}");
         node.advanceTime(1_000);
         node.advanceTime(60_000);
 
         assertThat(listFallbackEvents()).containsExactly("fallback.skipped", "playback.started", "call.enqueued");
-        assertThat(node.findValues("fallback.skipped", "/data/detail").getFirst()).matches("answer: .* already answered.");
+        assertThat(node.findValues("fallback.skipped", "/data/detail").getFirst())
+                .matches("answer: .* already answered.");
         assertThat(node.directives.get(caller).getPlaybacks(0).getLoop()).isTrue();
     }
 
@@ -114,10 +118,7 @@ class FallbacksTest extends CallFixture {
     }
 
     @ParameterizedTest
-    @CsvSource(
-            delimiter = '|',
-            quoteCharacter = '`',
-            textBlock = """
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
                     ``                                       | array of 1 to 8
                     5                                        | commands[0]: The body must be a JSON object
                     {'type':'bridge'}                        | commands[0]: type must be one of: answer,
@@ -145,7 +146,11 @@ class FallbacksTest extends CallFixture {
     }
 
     private void finishPlayback(String legId) {
-        sendSignal(legId, "'playback_finished','playback_id':'" + node.findValues("playback.started", "/data/playback_id").getLast() + "'");
+        sendSignal(
+                legId,
+                "'playback_finished','playback_id':'"
+                        + node.findValues("playback.started", "/data/playback_id")
+                                .getLast() + "'");
         node.advanceTime(0);
     }
 

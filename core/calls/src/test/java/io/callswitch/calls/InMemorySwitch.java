@@ -2,9 +2,9 @@ package io.callswitch.calls;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.callswitch.calls.fallback.Fallbacks;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import io.callswitch.calls.fallback.Fallbacks;
 import io.callswitch.calls.json.CallJson;
 import io.callswitch.calls.json.CommandJson;
 import io.callswitch.calls.json.EventJson;
@@ -206,7 +206,8 @@ final class InMemorySwitch implements CallContext {
             assertThat(patched.toByteArray()).isEqualTo(call.toByteArray());
         }
         if (!change.deadlineChanged() && !change.created()) {
-            assertThat(call.getNextTimerMicros()).isEqualTo(getCall(call.getCallId()).getNextTimerMicros());
+            assertThat(call.getNextTimerMicros())
+                    .isEqualTo(getCall(call.getCallId()).getNextTimerMicros());
         }
         calls.put(call.getCallId(), call.decodeState());
         if (expectsLateSignals) {

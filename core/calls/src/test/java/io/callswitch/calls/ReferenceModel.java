@@ -101,7 +101,7 @@ final class ReferenceModel {
                 dequeueCall(call);
             }
             case "set_fallback" -> emitEvent(call, "fallback.set", "");
- case "set_role" -> {
+            case "set_role" -> {
                 requireState(
                         call.conference && !leg.role.equals(command.get("role").asString()));
                 boolean wasAudible = leg.isAudible();

@@ -41,7 +41,12 @@ class ReferenceModelTest {
         // leg.media_changed. FallbacksTest runs fallbacks.
         assertThat(emittedEventTypes)
                 .containsExactlyInAnyOrderElementsOf(EnumNames.EVENT_TYPES.getNames().stream()
-                        .filter(name -> !List.of("call.resynchronized", "bill.corrected", "leg.media_changed", "fallback.started", "fallback.skipped")
+                        .filter(name -> !List.of(
+                                        "call.resynchronized",
+                                        "bill.corrected",
+                                        "leg.media_changed",
+                                        "fallback.started",
+                                        "fallback.skipped")
                                 .contains(name))
                         .toList());
     }

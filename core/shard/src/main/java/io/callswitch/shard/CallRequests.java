@@ -73,7 +73,8 @@ public final class CallRequests {
     public void submitCommand(ShardRequest request, Consumer<Result<CommandResult>> callback) {
         if (!formats.canWriteFormat4() && Commands.needsFormat4(request.getCommand())) {
             callback.accept(Result.ofError(
-                    ErrorCode.UNAVAILABLE, "headers, media, fallback and loop need every node and trunk to run release 0.4.0."));
+                    ErrorCode.UNAVAILABLE,
+                    "headers, media, fallback and loop need every node and trunk to run release 0.4.0."));
             return;
         }
         submitRequest(

@@ -64,7 +64,7 @@ final class CallLedger {
             contentRules.applyEvent(call, event);
             resultRules.applyEvent(call, event);
             estimateRules.applyEvent(call, event);
-call.fallback.applyEvent(call, event, findings);
+            call.fallback.applyEvent(call, event, findings);
             if (event.type().equals("call.split")) {
                 splitCall(call, event, subjects);
             } else if (event.type().equals("call.ended")) {
@@ -166,7 +166,7 @@ call.fallback.applyEvent(call, event, findings);
             target.baseVersion = Math.max(target.baseVersion, source.getVersion());
         }
         target.fallback.inheritFallback(sources);
-List<RelatedCall> targets = event.data().targets();
+        List<RelatedCall> targets = event.data().targets();
         if (sources.size() < 2
                 || targets.size() != 1
                 || !targets.getFirst().callId().equals(event.callId())) {
@@ -199,7 +199,7 @@ List<RelatedCall> targets = event.data().targets();
             var target = new CallModel(lineage, source.complete);
             target.legIds.addAll(related.legIds());
             target.pendingSplit = split;
-target.fallback.inheritFallback(related.legIds().contains(event.legId()) ? List.of(source) : List.of());
+            target.fallback.inheritFallback(related.legIds().contains(event.legId()) ? List.of(source) : List.of());
             target.baseVersion = source.getVersion();
             split.pendingTargetIds().add(related.callId());
             if (reportIfClosed(related.callId(), event) || liveCalls.findValue(related.callId()) != null) {

@@ -39,7 +39,7 @@ final class CommandLedger {
             entry("blind_transfer", List.of("call.split")),
             entry("leave_conference", List.of("call.split")),
             entry("set_fallback", List.of("fallback.set")),
-entry("set_role", List.of("leg.role_changed")));
+            entry("set_role", List.of("leg.role_changed")));
 
     private final Findings findings;
     private final Map<String, PendingCommand> pendingCommands = new LinkedHashMap<>();

@@ -123,6 +123,7 @@ final class CorrectionRules {
             return;
         }
         leg.lineage = call.lineage;
+        leg.ringingThroughMicros = call.releaseCauses.getRingingThroughMicros();
         leg.expiresAtMicros = call.releaseCauses.getExpiresAtMicros();
         Event previous = call.previousHangup;
         if (previous != null && !previous.data().estimated()) {

@@ -38,6 +38,9 @@ final class EstimatedLeg {
     /** The join or split that created the call, or the last departure before the estimate. No leg was alone before it. */
     long aloneAtMicros;
 
+    /** The last failure of a target of the call. */
+    long ringingThroughMicros;
+
     long expiresAtMicros = Long.MAX_VALUE;
 
     /** Whether the action that created the call ended the leg, whose true end then depends on the legs of its source. */
@@ -57,10 +60,17 @@ final class EstimatedLeg {
     boolean lacksCorrection() {
         return correction == null
                 && !mayBeFinal
+                && peers.stream().noneMatch(this::hasLeftBeforeTarget)
                 && phone != null
                 && !phone.unused()
                 && bill != null
                 && !bill.mayHaveInexactHolds();
+    }
+
+    /** No record shows whether this leg then waited for that target. */
+    private boolean hasLeftBeforeTarget(EstimatedLeg peer) {
+        long hangupMicros = peer.phone == null ? 0 : peer.phone.hungUpAtMicros();
+        return hangupMicros != 0 && Math.max(hangupMicros, aloneAtMicros) + TOLERANCE_MICROS < ringingThroughMicros;
     }
 
     /** Passes each field of the correction that is wrong to {@code onError}, with its expected value. */

@@ -82,9 +82,9 @@ record Event(
             @Nullable String stayId,
             @Nullable String sourceCallId,
             String role,
-String trunk,
-long fallbackAfterMs,
-boolean byFallback) {
+            String trunk,
+            long fallbackAfterMs,
+            boolean byFallback) {
         /** Returns the activity whose id this object has. */
         Activity getActivity() {
             if (playbackId != null) {

@@ -124,8 +124,8 @@ record EventParser(JsonReader reader) {
         String sourceCallId = null;
         String role = "";
         String trunk = "";
-long fallbackAfterMs = 0;
-boolean byFallback = false;
+        long fallbackAfterMs = 0;
+        boolean byFallback = false;
         reader.beginObject();
         for (String name = reader.readName(); name != null; name = reader.readName()) {
             switch (name) {
@@ -163,9 +163,9 @@ boolean byFallback = false;
                 case "role" -> role = reader.readSymbol();
                 case "trunk" -> trunk = reader.readSymbol();
                 case "fallback" -> fallbackAfterMs = readData().fallbackAfterMs();
-case "after_ms" -> fallbackAfterMs = reader.readLong();
-case "by_fallback" -> byFallback = reader.readBoolean();
-case "stay_id" -> stayId = reader.readString();
+                case "after_ms" -> fallbackAfterMs = reader.readLong();
+                case "by_fallback" -> byFallback = reader.readBoolean();
+                case "stay_id" -> stayId = reader.readString();
                 case "source_call_id" -> sourceCallId = reader.readString();
                 default -> reader.skipValue();
             }
@@ -204,7 +204,10 @@ case "stay_id" -> stayId = reader.readString();
                 recordingId,
                 stayId,
                 sourceCallId,
-                role, trunk, fallbackAfterMs, byFallback);
+                role,
+                trunk,
+                fallbackAfterMs,
+                byFallback);
     }
 
     private RelatedCall readRelatedCall() {

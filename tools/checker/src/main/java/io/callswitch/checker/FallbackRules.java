@@ -49,8 +49,11 @@ final class FallbackRules {
 
     private String findViolation(CallModel call, Event event, boolean starts) {
         if (event.sequence() == 1) {
-            boolean isCreation = event.type().equals("call.created") && event.data().sourceCallId() == null;
-            return isCreation || event.data().fallbackAfterMs() == afterMillis ? "" : "should inherit a fallback of " + afterMillis + " ms";
+            boolean isCreation =
+                    event.type().equals("call.created") && event.data().sourceCallId() == null;
+            return isCreation || event.data().fallbackAfterMs() == afterMillis
+                    ? ""
+                    : "should inherit a fallback of " + afterMillis + " ms";
         }
         if (event.data().byFallback() && !running) {
             return "is by a fallback that is not running";

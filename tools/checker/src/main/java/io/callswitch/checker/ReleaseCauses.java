@@ -43,11 +43,16 @@ final class ReleaseCauses {
         }
     }
 
-    boolean isParty(String legId) {
-return !inaudibleLegIds.contains(legId);
-}
+    /** Returns the time of the last departure of an unanswered party. */
+    long getRingingThroughMicros() {
+        return ringingThroughMicros;
+    }
 
-long getExpiresAtMicros() {
+    boolean isParty(String legId) {
+        return !inaudibleLegIds.contains(legId);
+    }
+
+    long getExpiresAtMicros() {
         return expiresAtMicros;
     }
 

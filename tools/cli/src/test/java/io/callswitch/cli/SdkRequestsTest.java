@@ -59,7 +59,11 @@ class SdkRequestsTest {
                         Command.blindTransferToQueue(LEG_ID, "sales"),
                         Command.conference(CALL_ID),
                         Command.leaveConference(LEG_ID),
-Command.setFallback().withFallback(Duration.ofSeconds(5), Command.ofType("answer"), Command.playText("Hi").withLoop()),
+                        Command.setFallback()
+                                .withFallback(
+                                        Duration.ofSeconds(5),
+                                        Command.ofType("answer"),
+                                        Command.playText("Hi").withLoop()),
                         Command.setRole(LEG_ID, Command.Role.WHISPER))
                 .map(command -> CommandJson.parseCommand(toJson(command), "r"));
 

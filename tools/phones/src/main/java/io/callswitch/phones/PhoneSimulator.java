@@ -132,8 +132,8 @@ public final class PhoneSimulator {
             long durationMicros =
                     Math.max(MEDIA_DURATION_MICROS, playback.getText().length() * SPEECH_MICROS_PER_CHARACTER);
             if (!playback.getLoop()) {
-startTimer(leg, playback.getPlaybackId(), durationMicros);
-}
+                startTimer(leg, playback.getPlaybackId(), durationMicros);
+            }
         }
     }
 

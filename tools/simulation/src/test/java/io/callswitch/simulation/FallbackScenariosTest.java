@@ -11,9 +11,9 @@ import io.callswitch.protocol.Trunks;
 import io.callswitch.protocol.proto.Command;
 import io.callswitch.protocol.proto.CommandResult;
 import io.callswitch.protocol.proto.Event;
+import io.callswitch.protocol.proto.Role;
 import io.callswitch.protocol.proto.Signal;
 import io.callswitch.simulation.cluster.SimulatedNode;
-import io.callswitch.protocol.proto.Role;
 import java.util.List;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.AutoClose;
@@ -66,7 +66,8 @@ class FallbackScenariosTest {
     void waitsForDelayedAnswerThatConnectsTwoParties() {
         CommandResult caller = createCaller(5_000, "{'type':'hangup'}");
         scenario.sendLegCommand(caller.getCallId(), "answer", caller.getLegId());
-        String agentLegId = scenario.sendCommand(caller.getCallId(), "{'type':'dial','to':'no-answer'}").getLegId();
+        String agentLegId = scenario.sendCommand(caller.getCallId(), "{'type':'dial','to':'no-answer'}")
+                .getLegId();
         scenario.simulation.runFor(4 * SECOND);
         scenario.simulation.getNetwork().isolate(Trunks.toPeerId(Trunks.SIMULATOR));
         var trunk = scenario.phones.getTrunk();
@@ -84,7 +85,8 @@ class FallbackScenariosTest {
         Command play = scenario.client.parseCommand("{'type':'play','text':'Hello'}");
         scenario.client.submitCommand(caller.getCallId(), play, _ -> {});
         scenario.simulation.runFor(6 * SECOND);
-        String successorId = scenario.getEvents(CALL_SPLIT).getFirst().getTargets(0).getCallId();
+        String successorId =
+                scenario.getEvents(CALL_SPLIT).getFirst().getTargets(0).getCallId();
         scenario.client.submitCommand(successorId, play, _ -> {});
         scenario.simulation.runFor(SECOND);
 
@@ -95,7 +97,8 @@ class FallbackScenariosTest {
     void startsAtMost50FallbacksOfShardEachSecond() {
         int callCount = 600;
         for (int index = 0; index < callCount; index++) {
-            scenario.client.submitCommand("", scenario.client.parseCommand(formatCreation(1, "{'type':'hangup'}")), _ -> {});
+            scenario.client.submitCommand(
+                    "", scenario.client.parseCommand(formatCreation(1, "{'type':'hangup'}")), _ -> {});
         }
         scenario.simulation.runFor(12 * SECOND);
 
@@ -103,7 +106,8 @@ class FallbackScenariosTest {
         assertThat(starts).hasSize(callCount);
         var countsByShardAndSecond = starts.stream()
                 .collect(Collectors.groupingBy(
-                        event -> List.of(CallIds.parseShard(event.getCallId()), event.getTimeMicros() / SECOND), Collectors.counting()));
+                        event -> List.of(CallIds.parseShard(event.getCallId()), event.getTimeMicros() / SECOND),
+                        Collectors.counting()));
         assertThat(countsByShardAndSecond.values()).allMatch(count -> count <= 55);
     }
 
@@ -112,6 +116,7 @@ class FallbackScenariosTest {
     }
 
     private static String formatCreation(int afterMillis, String commands) {
-        return "{'type':'incoming','to':'800','fallback':{'after_ms':" + afterMillis + ",'commands':[" + commands + "]}}";
+        return "{'type':'incoming','to':'800','fallback':{'after_ms':" + afterMillis + ",'commands':[" + commands
+                + "]}}";
     }
 }

@@ -53,7 +53,7 @@ public final class LegCommands {
                 .setQueue(command.getQueue())
                 .setEndDeadlineMicros(computeDeadline(nowMicros, command.getMaxDurationMs()))
                 .setFromCustomer(leg.isInbound() && command.getAgentId().isEmpty())
-.setFallback(command.hasFallback() ? command.getFallback() : null, nowMicros);
+                .setFallback(command.hasFallback() ? command.getFallback() : null, nowMicros);
         var event = createLegEvent(EventType.CALL_CREATED, leg.legId())
                 .setReason(leg.isInbound() ? Reason.INCOMING : Reason.ORIGINATE);
         transition

@@ -71,8 +71,8 @@ public final class EstimateBuilder {
                 .clearAttributes()
                 .clearPlaybacks()
                 .clearRecording()
-.clearFallback()
-.clearFallbackDeadlineMicros()
+                .clearFallback()
+                .clearFallbackDeadlineMicros()
                 .clearReleasedLegs()
                 .clearEndedInheritedLegIds();
         for (Leg.Builder leg : reduced.getLegsBuilderList()) {

@@ -1,6 +1,5 @@
 package io.callswitch.calls.encoding;
 
-import io.callswitch.protocol.proto.Fallback;
 import io.callswitch.calls.WireCall;
 import io.callswitch.calls.WireEvent;
 import io.callswitch.calls.WireLeg;
@@ -10,6 +9,7 @@ import io.callswitch.protocol.proto.Attribute;
 import io.callswitch.protocol.proto.AttributeChanges;
 import io.callswitch.protocol.proto.CallState;
 import io.callswitch.protocol.proto.Event;
+import io.callswitch.protocol.proto.Fallback;
 import io.callswitch.protocol.proto.Leg;
 import io.callswitch.protocol.proto.NewLeg;
 import io.callswitch.protocol.proto.QueueStay;

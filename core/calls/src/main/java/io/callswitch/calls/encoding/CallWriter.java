@@ -1,15 +1,15 @@
 package io.callswitch.calls.encoding;
 
-import org.jspecify.annotations.Nullable;
-import io.callswitch.calls.fallback.Fallbacks;
-import io.callswitch.protocol.proto.Fallback;
 import io.callswitch.calls.Successor;
 import io.callswitch.calls.WireCall;
+import io.callswitch.calls.fallback.Fallbacks;
 import io.callswitch.protocol.proto.Attribute;
 import io.callswitch.protocol.proto.CallState;
+import io.callswitch.protocol.proto.Fallback;
 import io.callswitch.protocol.proto.QueueStay;
 import io.callswitch.protocol.wire.WireWriter;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Encodes a new {@link CallState} from values and from parts of other calls. The caller uses its methods in their order here. */
 public final class CallWriter {
@@ -158,7 +158,9 @@ public final class CallWriter {
     public CallWriter setFallback(@Nullable Fallback fallback, long nowMicros) {
         if (fallback != null) {
             output.writeMessage(CallState.FALLBACK_FIELD_NUMBER, fallback);
-            output.writeFixed64(CallState.FALLBACK_DEADLINE_MICROS_FIELD_NUMBER, Fallbacks.computeDeadlineMicros(fallback.getAfterMs(), nowMicros));
+            output.writeFixed64(
+                    CallState.FALLBACK_DEADLINE_MICROS_FIELD_NUMBER,
+                    Fallbacks.computeDeadlineMicros(fallback.getAfterMs(), nowMicros));
         }
         return this;
     }

@@ -1,13 +1,13 @@
 package io.callswitch.calls.encoding;
 
-import io.callswitch.protocol.proto.Command;
-import io.callswitch.protocol.proto.Fallback;
 import io.callswitch.calls.CallContext;
 import io.callswitch.calls.WireCall;
 import io.callswitch.calls.WireEvent;
 import io.callswitch.protocol.proto.CallState;
+import io.callswitch.protocol.proto.Command;
 import io.callswitch.protocol.proto.Event;
 import io.callswitch.protocol.proto.EventType;
+import io.callswitch.protocol.proto.Fallback;
 import io.callswitch.protocol.wire.WireWriter;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

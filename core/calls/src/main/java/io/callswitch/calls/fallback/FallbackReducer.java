@@ -29,13 +29,19 @@ public final class FallbackReducer {
         } else if (fromApplication) {
             changes.setFallback(Fallback.getDefaultInstance(), 0);
         } else if (event.hasField(Event.IS_FALLBACK_FIELD_NUMBER)) {
-            removeFirstCommand(call.getFallback(), type == EventType.PLAYBACK_STARTED ? getAwaitedId(event) : "", timeMicros, changes);
-        } else if (type == EventType.PLAYBACK_FINISHED && getAwaitedId(event).equals(call.getFallback().getAwaitedPlaybackId())) {
+            removeFirstCommand(
+                    call.getFallback(),
+                    type == EventType.PLAYBACK_STARTED ? getAwaitedId(event) : "",
+                    timeMicros,
+                    changes);
+        } else if (type == EventType.PLAYBACK_FINISHED
+                && getAwaitedId(event).equals(call.getFallback().getAwaitedPlaybackId())) {
             changes.setFallbackDeadline(timeMicros);
         }
     }
 
-    private static void removeFirstCommand(Fallback fallback, String awaitedPlaybackId, long timeMicros, CallPatch changes) {
+    private static void removeFirstCommand(
+            Fallback fallback, String awaitedPlaybackId, long timeMicros, CallPatch changes) {
         changes.setFallback(
                 fallback.toBuilder()
                         .clearCommands()

@@ -44,7 +44,8 @@ public final class Fallbacks {
 
     public static List<Command> listCommands(Fallback fallback) {
         return fallback.getCommandsList().stream()
-                .map(encoded -> WireMessage.wrapContent(encoded, Command.IS_FALLBACK_FIELD_NUMBER).parseMessage(Command.parser()))
+                .map(encoded -> WireMessage.wrapContent(encoded, Command.IS_FALLBACK_FIELD_NUMBER)
+                        .parseMessage(Command.parser()))
                 .toList();
     }
 
@@ -55,14 +56,19 @@ public final class Fallbacks {
         }
         Command command = listCommands(call.getFallback()).getFirst();
         if (requiresLeg(command.getType())) {
-            command = command.toBuilder().setLegId(Customers.selectLeg(call.getLegs()).getLegId()).build();
+            command = command.toBuilder()
+                    .setLegId(Customers.selectLeg(call.getLegs()).getLegId())
+                    .build();
         }
         try {
             return CallEngine.executeCommand(call, command, context);
         } catch (ProblemException exception) {
-            String detail = EnumNames.COMMAND_TYPES.getName(command.getType()) + ": " + exception.getProblem().detail();
+            String detail = EnumNames.COMMAND_TYPES.getName(command.getType()) + ": "
+                    + exception.getProblem().detail();
             return emitEvent(
-                    call, createEvent(EventType.FALLBACK_SKIPPED).setCommand(command).setPayload(EventPayload.ofText(detail)), context);
+                    call,
+                    createEvent(EventType.FALLBACK_SKIPPED).setCommand(command).setPayload(EventPayload.ofText(detail)),
+                    context);
         }
     }
 

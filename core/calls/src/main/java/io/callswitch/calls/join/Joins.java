@@ -2,8 +2,6 @@ package io.callswitch.calls.join;
 
 import static io.callswitch.calls.encoding.EventDraft.createEvent;
 
-import io.callswitch.calls.fallback.Fallbacks;
-import io.callswitch.protocol.proto.Fallback;
 import io.callswitch.calls.Attributes;
 import io.callswitch.calls.CallEditor;
 import io.callswitch.calls.CallEngine;
@@ -22,6 +20,7 @@ import io.callswitch.calls.command.RoutingCommands;
 import io.callswitch.calls.encoding.CallPatch;
 import io.callswitch.calls.encoding.CallWriter;
 import io.callswitch.calls.encoding.RelatedCallDraft;
+import io.callswitch.calls.fallback.Fallbacks;
 import io.callswitch.calls.hangup.Hangups;
 import io.callswitch.protocol.CallIds;
 import io.callswitch.protocol.ErrorCode;
@@ -31,6 +30,7 @@ import io.callswitch.protocol.proto.CallState.ReleasePolicy;
 import io.callswitch.protocol.proto.Command;
 import io.callswitch.protocol.proto.Event.Reason;
 import io.callswitch.protocol.proto.EventType;
+import io.callswitch.protocol.proto.Fallback;
 import io.callswitch.protocol.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.List;
@@ -183,7 +183,7 @@ public final class Joins {
                 .setFromCustomer(callerSide.isFromCustomer())
                 .setSupervised(!conferenceId.isEmpty() && !partyConference)
                 .setConnectedThroughMicros(nowMicros)
-.setFallback(fallback == null ? Fallbacks.findInheritable(other) : fallback, nowMicros)
+                .setFallback(fallback == null ? Fallbacks.findInheritable(other) : fallback, nowMicros)
                 .toCall(CallIds.parseCallNumber(targetId));
     }
 

@@ -3,8 +3,6 @@ package io.callswitch.calls.join;
 import static io.callswitch.calls.encoding.EventDraft.createEvent;
 import static io.callswitch.calls.encoding.EventDraft.createLegEvent;
 
-import io.callswitch.calls.fallback.Fallbacks;
-import io.callswitch.protocol.proto.Fallback;
 import io.callswitch.calls.CallEditor;
 import io.callswitch.calls.Calls;
 import io.callswitch.calls.Directives;
@@ -18,6 +16,7 @@ import io.callswitch.calls.command.Recordings;
 import io.callswitch.calls.command.RoutingCommands;
 import io.callswitch.calls.encoding.EventDraft;
 import io.callswitch.calls.encoding.RelatedCallDraft;
+import io.callswitch.calls.fallback.Fallbacks;
 import io.callswitch.calls.hangup.Hangups;
 import io.callswitch.calls.hangup.Releases;
 import io.callswitch.protocol.CallIds;
@@ -27,6 +26,7 @@ import io.callswitch.protocol.proto.Command;
 import io.callswitch.protocol.proto.CommandResult;
 import io.callswitch.protocol.proto.Event.Reason;
 import io.callswitch.protocol.proto.EventType;
+import io.callswitch.protocol.proto.Fallback;
 import io.callswitch.protocol.proto.Leg;
 import io.callswitch.protocol.proto.Playback;
 import java.util.ArrayList;
@@ -71,7 +71,9 @@ public final class Splits {
         }
         Fallback fallback = Fallbacks.findInheritable(sourceEditor.getCall());
         if (fallback != null) {
-            moved.setFallback(fallback).setFallbackDeadlineMicros(Fallbacks.computeDeadlineMicros(fallback.getAfterMs(), transition.getNowMicros()));
+            moved.setFallback(fallback)
+                    .setFallbackDeadlineMicros(
+                            Fallbacks.computeDeadlineMicros(fallback.getAfterMs(), transition.getNowMicros()));
         }
         List<Leg> otherLegs = source.getLegsList().stream()
                 .filter(other -> !leg.hasId(other.getLegId()))

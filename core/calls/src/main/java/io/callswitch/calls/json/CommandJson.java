@@ -181,7 +181,8 @@ public final class CommandJson {
     private static void readPlayback(FieldReader fields, Command.Builder command) {
         command.setLegId(fields.readName("leg_id"))
                 .setMedia(fields.readText("media"))
-                .setText(fields.readText("text")).setLoop(fields.readBoolean("loop"));
+                .setText(fields.readText("text"))
+                .setLoop(fields.readBoolean("loop"));
         if (command.getMedia().isEmpty() == command.getText().isEmpty()) {
             throw createInvalidRequest("play requires exactly one of media and text.");
         }
@@ -206,7 +207,8 @@ public final class CommandJson {
     }
 
     private static void readBlindTransfer(FieldReader fields, Command.Builder command) {
-        readLegId(fields, command).setTo(fields.readName("to"))
+        readLegId(fields, command)
+                .setTo(fields.readName("to"))
                 .setQueue(fields.readLabel("queue"))
                 .setKeepOnFailure(fields.readBoolean("keep_on_failure"));
         readLegOptions(fields, command);

@@ -33,25 +33,30 @@ final class FallbackJson {
             return;
         }
         var fields = new FieldReader(object);
-        Fallback.Builder fallback =
-                Fallback.newBuilder().setAfterMs((int) fields.requirePositiveInteger("after_ms", CallLimits.MAX_TIMEOUT_MILLIS));
+        Fallback.Builder fallback = Fallback.newBuilder()
+                .setAfterMs((int) fields.requirePositiveInteger("after_ms", CallLimits.MAX_TIMEOUT_MILLIS));
         JsonNode commands = fields.requireNode("commands");
         fields.rejectUnknownFields();
         if (!commands.isArray() || commands.isEmpty() || commands.size() > CallLimits.MAX_FALLBACK_COMMAND_COUNT) {
-            throw createInvalidRequest("fallback.commands must be an array of 1 to " + CallLimits.MAX_FALLBACK_COMMAND_COUNT + " commands.");
+            throw createInvalidRequest("fallback.commands must be an array of 1 to "
+                    + CallLimits.MAX_FALLBACK_COMMAND_COUNT + " commands.");
         }
         for (int index = 0; index < commands.size(); index++) {
             try {
-                fallback.addCommands(readCommand(commands.get(index), index == commands.size() - 1).toByteString());
+                fallback.addCommands(readCommand(commands.get(index), index == commands.size() - 1)
+                        .toByteString());
             } catch (ProblemException exception) {
                 throw new ProblemException(
-                        exception.getProblem().code(), "fallback.commands[" + index + "]: " + exception.getProblem().detail());
+                        exception.getProblem().code(),
+                        "fallback.commands[" + index + "]: "
+                                + exception.getProblem().detail());
             }
         }
         int sizeBytes = command.setFallback(fallback).getFallback().getSerializedSize();
         if (sizeBytes > CallLimits.MAX_FALLBACK_BYTES) {
             throw new ProblemException(
-                    ErrorCode.REQUEST_TOO_LARGE, "fallback has " + sizeBytes + " bytes, and the limit is " + CallLimits.MAX_FALLBACK_BYTES + ".");
+                    ErrorCode.REQUEST_TOO_LARGE,
+                    "fallback has " + sizeBytes + " bytes, and the limit is " + CallLimits.MAX_FALLBACK_BYTES + ".");
         }
     }
 
@@ -60,7 +65,9 @@ final class FallbackJson {
         WireMessage fallback = message.hasField(field) ? output.readMessage(message, field) : null;
         if (fallback != null && !fallback.hasField(Fallback.RUNNING_FIELD_NUMBER)) {
             output.writeObject(
-                    "fallback", fallback, (inner, content) -> inner.writeNumber("after_ms", content.getLong(Fallback.AFTER_MS_FIELD_NUMBER)));
+                    "fallback",
+                    fallback,
+                    (inner, content) -> inner.writeNumber("after_ms", content.getLong(Fallback.AFTER_MS_FIELD_NUMBER)));
         }
     }
 
@@ -70,14 +77,19 @@ final class FallbackJson {
         Command.Type type = fields.requireEnum("type", EnumNames.COMMAND_TYPES);
         if (!TYPES.contains(type)) {
             throw createInvalidRequest("type must be one of: "
-                    + String.join(", ", TYPES.stream().map(EnumNames.COMMAND_TYPES::getName).toList()) + ".");
+                    + String.join(
+                            ", ",
+                            TYPES.stream().map(EnumNames.COMMAND_TYPES::getName).toList()) + ".");
         }
         if (body.hasValue("leg_id")) {
-            throw createInvalidRequest("leg_id is not allowed. The command applies to the customer's leg, or to the whole call.");
+            throw createInvalidRequest(
+                    "leg_id is not allowed. The command applies to the customer's leg, or to the whole call.");
         }
         if (!isLast && (type == Command.Type.HANGUP || type == Command.Type.BLIND_TRANSFER)) {
-            throw createInvalidRequest(EnumNames.COMMAND_TYPES.getName(type) + " closes the call, so it must be the last command.");
+            throw createInvalidRequest(
+                    EnumNames.COMMAND_TYPES.getName(type) + " closes the call, so it must be the last command.");
         }
-        return CommandJson.completeCommand(body, fields, Command.newBuilder().setType(type).setIsFallback(true));
+        return CommandJson.completeCommand(
+                body, fields, Command.newBuilder().setType(type).setIsFallback(true));
     }
 }

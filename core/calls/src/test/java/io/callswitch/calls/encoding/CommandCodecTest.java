@@ -40,7 +40,7 @@ class CommandCodecTest {
                 case INT -> 1000 + field.getNumber();
                 case LONG -> 1000L + field.getNumber();
                 case BOOLEAN -> true;
-case BYTE_STRING -> ByteString.copyFromUtf8(field.getName());
+                case BYTE_STRING -> ByteString.copyFromUtf8(field.getName());
                 case ENUM -> field.getEnumType().getValues().getLast();
                 default -> setAllFields(message.newBuilderForField(field));
             };

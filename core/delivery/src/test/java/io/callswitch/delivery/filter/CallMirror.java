@@ -59,12 +59,12 @@ final class CallMirror {
         }
         switch (event.get("type").asString()) {
             case "fallback.set" -> {
-call.remove("fallback");
-if (data.has("fallback")) {
-call.set("fallback", data.get("fallback"));
-}
-}
-case "call.attributes_changed" ->
+                call.remove("fallback");
+                if (data.has("fallback")) {
+                    call.set("fallback", data.get("fallback"));
+                }
+            }
+            case "call.attributes_changed" ->
                 call.withObjectProperty("attributes")
                         .setAll((ObjectNode) data.get("attributes"))
                         .removeNulls();

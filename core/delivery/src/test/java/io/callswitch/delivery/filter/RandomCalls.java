@@ -50,7 +50,7 @@ final class RandomCalls implements CallContext {
             "'attended_transfer',$other,'drop_leg_ids':['$id']",
             "'set_role',$leg,'role':'monitor'",
             "'set_fallback','fallback':{'after_ms':1$n,'commands':[{'type':'hangup'}]}",
-"'leave_conference',$leg",
+            "'leave_conference',$leg",
             "'blind_transfer',$leg,'queue':'q$n'",
             "'blind_transfer',$leg,'agent_id':'a$n'");
 

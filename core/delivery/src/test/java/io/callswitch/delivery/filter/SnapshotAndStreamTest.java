@@ -35,7 +35,12 @@ class SnapshotAndStreamTest {
             runSeed(seed);
         }
         assertThat(undeliveredTypes)
-                .containsExactlyInAnyOrder("call.resynchronized", "bill.corrected", "leg.media_changed", "fallback.started", "fallback.skipped");
+                .containsExactlyInAnyOrder(
+                        "call.resynchronized",
+                        "bill.corrected",
+                        "leg.media_changed",
+                        "fallback.started",
+                        "fallback.skipped");
     }
 
     /** Compares the snapshots after every event, also between the events of one action. */

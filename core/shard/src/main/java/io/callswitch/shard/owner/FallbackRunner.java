@@ -34,14 +34,16 @@ final class FallbackRunner {
                 || (!call.isFallbackRunning() && !tryStart())) {
             return;
         }
-        
+
         Transition transition = Fallbacks.runNextStep(call, proposer);
-        proposer.proposeControl(Control.newBuilder().setPassesAncestorIds(transition.changes().size() > 1), transition);
+        proposer.proposeControl(
+                Control.newBuilder().setPassesAncestorIds(transition.changes().size() > 1), transition);
     }
 
     /** An undelivered answer may have connected two parties. Only the customer's trunk is worth waiting for while it is unreachable. */
     private boolean mayLackSignals(WireCall call) {
-        long timeMicros = Math.max(call.getFallbackDueMicros(), proposer.getNowMicros() - EndTime.MAX_UNCONFIRMED_MICROS);
+        long timeMicros =
+                Math.max(call.getFallbackDueMicros(), proposer.getNowMicros() - EndTime.MAX_UNCONFIRMED_MICROS);
         String customerLegId = Customers.selectLeg(call.getLegs()).getLegId();
         for (WireLeg leg : call.getLegs()) {
             if (proposer.mayLackSignals(leg, timeMicros) && (leg.hasId(customerLegId) || proposer.isReachable(leg))) {

@@ -1,6 +1,5 @@
 package io.callswitch.shard.state;
 
-import java.util.Objects;
 import com.google.protobuf.ByteString;
 import io.callswitch.calls.WireCall;
 import io.callswitch.calls.WireLeg;
@@ -23,6 +22,7 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -252,7 +252,8 @@ public final class ShardState {
     /** A fallback's split has no outcome, and counts as an action of the application to which its source is charged. */
     private int getSplitApplicationKey(WireEntry entry) {
         return entry.getControl().getPassesAncestorIds()
-                ? Objects.requireNonNull(calls.findActiveCall(entry.getChange(0).number())).getApplicationKey()
+                ? Objects.requireNonNull(calls.findActiveCall(entry.getChange(0).number()))
+                        .getApplicationKey()
                 : 0;
     }
 

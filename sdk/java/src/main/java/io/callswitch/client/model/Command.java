@@ -1,7 +1,7 @@
 package io.callswitch.client.model;
 
-import java.util.Arrays;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -209,7 +209,8 @@ public final class Command {
      * or a {@code blind_transfer} with {@link #ofType}.
      */
     public Command withFallback(Duration timeout, Command... commands) {
-        List<Map<String, Object>> bodies = Arrays.stream(commands).map(command -> command.fields.toMap()).toList();
+        List<Map<String, Object>> bodies =
+                Arrays.stream(commands).map(command -> command.fields.toMap()).toList();
         return with("fallback", Map.of("after_ms", timeout.toMillis(), "commands", bodies));
     }
 

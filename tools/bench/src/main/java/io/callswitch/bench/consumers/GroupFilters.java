@@ -17,8 +17,13 @@ import java.util.stream.Stream;
 /** Divides queues, agents or event types among a group's consumers. */
 final class GroupFilters {
     /** Release 0.3.0 refuses a filter with a later type, and a workload must be the same for every release. */
-    private static final Set<EventType> EXCLUDED_TYPES =
-            Set.of(EventType.UNKNOWN, EventType.BILL_CORRECTED, EventType.LEG_MEDIA_CHANGED, EventType.FALLBACK_SET, EventType.FALLBACK_STARTED, EventType.FALLBACK_SKIPPED);
+    private static final Set<EventType> EXCLUDED_TYPES = Set.of(
+            EventType.UNKNOWN,
+            EventType.BILL_CORRECTED,
+            EventType.LEG_MEDIA_CHANGED,
+            EventType.FALLBACK_SET,
+            EventType.FALLBACK_STARTED,
+            EventType.FALLBACK_SKIPPED);
 
     private GroupFilters() {}
 

@@ -47,7 +47,11 @@ class WorkloadsTest {
                 .toList();
 
         // The workload also runs on release 0.3.0, which has no set_fallback.
-assertThat(steps).extracting(Step::command).containsAll(listApiNames(Command.Type.values()).stream().filter(name -> !name.equals("set_fallback")).toList());
+        assertThat(steps)
+                .extracting(Step::command)
+                .containsAll(listApiNames(Command.Type.values()).stream()
+                        .filter(name -> !name.equals("set_fallback"))
+                        .toList());
         assertThat(steps).extracting(Step::signal).containsAll(EnumNames.SIGNAL_TYPES.getNames());
     }
 

@@ -40,7 +40,7 @@ final class RandomCommands {
                 + includeSometimes(drawQueue())
                 + includeSometimes(drawAttributes())
                 + includeSometimes(drawTimeout("max_duration_ms"))
-+ includeSometimes(drawFallback());
+                + includeSometimes(drawFallback());
         return formatCommand(cluster.pickRandom(CREATION_TYPES), fields);
     }
 
@@ -73,7 +73,7 @@ final class RandomCommands {
             case BLIND_TRANSFER -> leg + (random.nextBoolean() ? drawDestination() : drawQueue());
             case CONFERENCE -> formatField("other_call_id", drawTargetId(other)) + includeSometimes(drawRole());
             case SET_FALLBACK -> random.nextInt(4) == 0 ? "" : drawFallback();
-case SET_ROLE -> leg + drawRole();
+            case SET_ROLE -> leg + drawRole();
             default -> "";
         };
         return formatCommand(typeName, fields);
@@ -116,7 +116,9 @@ case SET_ROLE -> leg + drawRole();
                 formatCommand("blind_transfer", drawDestination()),
                 formatCommand("dial", drawDestination()),
                 formatCommand("enqueue", drawQueue())));
-        return ",'fallback':{'commands':[{'type':'answer'}," + includeSometimes("{'type':'play','text':'Hello','loop':" + random.nextBoolean() + "},") + last + "]" + drawTimeout("after_ms") + "}";
+        return ",'fallback':{'commands':[{'type':'answer'},"
+                + includeSometimes("{'type':'play','text':'Hello','loop':" + random.nextBoolean() + "},") + last + "]"
+                + drawTimeout("after_ms") + "}";
     }
 
     private String drawQueue() {
