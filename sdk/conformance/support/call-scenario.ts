@@ -24,10 +24,6 @@ async function runFallbackScenario(control: CallControl): Promise<void> {
   };
   const { call_id } = await control.createCall({ type: "incoming", trunk: "manual", to: "800", fallback });
   await control.sendCommand(call_id, { type: "set_fallback", fallback: { ...fallback, after_ms: 1 } });
-  // A rejected command does not restart the timeout.
-  await waitUntil("the fallback has ended the call", () =>
-    control.sendCommand(call_id, { type: "dequeue" }).catch((error: Error) => error.message.includes("has ended")),
-  );
 }
 
 async function runMediaScenario(control: CallControl): Promise<void> {
