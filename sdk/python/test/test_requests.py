@@ -115,6 +115,8 @@ class InputTest(SdkTest):
         handler = record_offsets([])
         for pattern, run in [
             ("URL", lambda: Client(node.url, "token")),
+            ("URL", lambda: Client([f"{node.url},{node.url}"], "token")),
+            ("token", lambda: Client([node.url], None)),
             ("token", lambda: Client([node.url], "a\nb")),
             ("timeout", lambda: Client([node.url], "token", timeout=0)),
             ("valid id", lambda: client.get_call("..")),

@@ -54,7 +54,7 @@ class Client:
         ssl_context: ssl.SSLContext | None = None,
         **defaults: Unpack[RequestOptions],
     ) -> None:
-        if not re.fullmatch(r"[!-~]+", token):
+        if not isinstance(token, str) or not re.fullmatch(r"[!-~]+", token):
             raise ValueError("token must be a non-empty string of printable ASCII characters with no whitespace")
         if site is not None and not (site := site.strip()):
             raise ValueError("site must not be blank")

@@ -2,7 +2,7 @@ import random
 import re
 from collections.abc import Sequence
 
-_URL = re.compile(r"https?://[^\s/?#@]+(/[^\s?#]*)?")
+_URL = re.compile(r"https?://[^\s/?#@,]+(/[^\s?#,]*)?")
 
 
 class Endpoints:
