@@ -5,6 +5,7 @@ import static io.callswitch.protocol.proto.EventType.CALL_SPLIT;
 import static io.callswitch.protocol.proto.EventType.FALLBACK_STARTED;
 import static io.callswitch.protocol.proto.EventType.PLAYBACK_STARTED;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.callswitch.protocol.CallIds;
 import io.callswitch.protocol.Trunks;
@@ -91,6 +92,12 @@ class FallbackScenariosTest {
         scenario.simulation.runFor(SECOND);
 
         assertThat(scenario.getEvents(PLAYBACK_STARTED)).hasSize(1);
+    }
+
+    @Test
+    void rejectsCommandOfUnknownTrunk() {
+        assertThatThrownBy(() -> createCaller(1_000, "{'type':'dial','to':'1','trunk':'carier'}"))
+                .hasMessageContaining("carier");
     }
 
     @Test

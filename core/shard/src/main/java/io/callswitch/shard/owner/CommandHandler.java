@@ -4,6 +4,7 @@ import io.callswitch.calls.CallEngine;
 import io.callswitch.calls.Calls;
 import io.callswitch.calls.Commands;
 import io.callswitch.calls.WireCall;
+import io.callswitch.calls.fallback.Fallbacks;
 import io.callswitch.protocol.CallIds;
 import io.callswitch.protocol.Problem;
 import io.callswitch.protocol.ProblemException;
@@ -17,6 +18,8 @@ import io.callswitch.shard.owner.proposal.Proposer;
 import io.callswitch.shard.owner.signal.ReleaseWaits;
 import io.callswitch.shard.owner.task.RequestTask;
 import io.callswitch.shard.routing.Failures;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** Validates each new command against the proposed state, and turns it into one entry. */
 final class CommandHandler {
@@ -52,8 +55,7 @@ final class CommandHandler {
         if (outcomes.handleKnownCreation(task)) {
             return;
         }
-        Problem rejection =
-                node.trunks().checkTrunkName(task.getRequest().getCommand().getTrunk());
+        Problem rejection = checkTrunkNames(task.getRequest().getCommand());
         if (rejection != null) {
             // A newer owner may have run an earlier attempt.
             proposer.sendLinearizableFailure(task, rejection);
@@ -97,7 +99,7 @@ final class CommandHandler {
             return;
         }
         try {
-            Problem rejection = node.trunks().checkTrunkName(command.getTrunk());
+            Problem rejection = checkTrunkNames(command);
             if (rejection != null) {
                 outcomes.proposeRejection(task, call, rejection);
             } else if (Commands.isJoin(command)) {
@@ -109,6 +111,18 @@ final class CommandHandler {
         } catch (ProblemException exception) {
             outcomes.proposeRejection(task, call, exception.getProblem());
         }
+    }
+
+    private @Nullable Problem checkTrunkNames(Command command) {
+        Problem rejection = node.trunks().checkTrunkName(command.getTrunk());
+        if (rejection != null || !command.hasFallback()) {
+            return rejection;
+        }
+        return Fallbacks.listCommands(command.getFallback()).stream()
+                .map(this::checkTrunkNames)
+                .filter(Objects::nonNull)
+                .findFirst()
+                .orElse(null);
     }
 
     private void startJoin(RequestTask task, WireCall addressed, Command command) {
