@@ -162,6 +162,25 @@ class AdmissionTest {
     }
 
     @Test
+    void refusesNoLightSenderWhoseCommandsWaitedThroughPause() {
+        String floodedId = cluster.createCallIn(0).getCallId();
+        String otherId = cluster.createCallIn(0).getCallId();
+        Flow crm = createUpdates("crm", otherId, 1000);
+        createUpdates("flood", floodedId, 200_000).sendRequests();
+        crm.sendRequests();
+        cluster.runFor(2000);
+
+        // A pause of all nodes deposes no owner.
+        TestCluster.NODE_IDS.forEach(id -> cluster.getMachine(id).pause());
+        cluster.runFor(450_000);
+        TestCluster.NODE_IDS.forEach(id -> cluster.getMachine(id).resume());
+        cluster.runFor(SECOND);
+
+        assertThat(cluster.getCounter("call_requests_shed")).isPositive();
+        assertThat(crm.latencyMicros.getCount()).isEqualTo(10);
+    }
+
+    @Test
     void refusesOnlySurgeOfCallsWhileGatewaysAreLate() {
         // The test's gateway is the only one, and leads the feed.
         long[] lagMicros = {0};

@@ -50,6 +50,7 @@ final class AdmissionQueue {
      * @param minRate see {@link RateLimit}
      * @param recentSeconds see {@link RateLimit}
      * @param reservedFactor the multiple of its own baseline that a sender gets whatever the limit is, or 0
+     * @param minExpiringLength a sender with a shorter queue is no cause of the overload, and is not refused
      * @param overloadTimeoutMicros replaces {@code timeoutMicros} for a sender that was just refused
      */
     record Policy(
@@ -58,6 +59,7 @@ final class AdmissionQueue {
             double reservedFactor,
             Function<ShardRequest, ShareKey> getKey,
             Order order,
+            int minExpiringLength,
             long timeoutMicros,
             long overloadTimeoutMicros,
             Problem refusal) {}
@@ -171,6 +173,8 @@ final class AdmissionQueue {
     /** Ends an interval of {@code seconds}, and refuses the attempts that have timed out. */
     void endInterval(double seconds, long nowMicros) {
         limit.endInterval(seconds, !isEmpty() || isOverloaded(nowMicros));
+        // If the loop has stalled, an attempt has timed out without a chance to run.
+        runAttempts(nowMicros);
         waitingShares.forEach(share -> refuseExpiredAttempts(share, nowMicros));
         waitingShares.removeIf(share -> share.waiters.isEmpty());
         shareIntervalSeconds += seconds;
@@ -198,7 +202,8 @@ final class AdmissionQueue {
 
     private void refuseExpiredAttempts(Share share, long nowMicros) {
         var kept = new ArrayDeque<Waiter>();
-        while (!share.waiters.isEmpty()
+        while (share.waiters.size() + kept.size() >= policy.minExpiringLength()
+                && !share.waiters.isEmpty()
                 && nowMicros - share.waiters.getFirst().arrivalMicros()
                         >= (nowMicros < share.overloadEndMicros
                                 ? policy.overloadTimeoutMicros()

@@ -66,6 +66,7 @@ public final class LoopAdmission {
             /* reservedFactor= */ 0,
             ShareKey::ofSender,
             Order.NEWEST_FIRST,
+            /* minExpiringLength= */ 1,
             TIMEOUT_MICROS,
             OVERLOAD_TIMEOUT_MICROS,
             CALL_REFUSAL);
@@ -75,6 +76,7 @@ public final class LoopAdmission {
             /* reservedFactor= */ FLOOR_FACTOR,
             ShareKey::ofSender,
             Order.OLDEST_FIRST,
+            /* minExpiringLength= */ 64,
             TIMEOUT_MICROS,
             OVERLOAD_TIMEOUT_MICROS,
             ACTION_REFUSAL);
@@ -85,6 +87,7 @@ public final class LoopAdmission {
             /* reservedFactor= */ 0,
             ShareKey::ofTarget,
             Order.OLDEST_FIRST,
+            /* minExpiringLength= */ 1,
             CONFERENCE_TIMEOUT_MICROS,
             CONFERENCE_TIMEOUT_MICROS,
             new Problem(ErrorCode.OVERLOADED, "Too many parties wait to join or leave this conference."));
