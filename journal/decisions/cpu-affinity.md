@@ -32,7 +32,7 @@ So **the gain needs every busy process of the machine to cooperate.** A client o
 | --- | --- | --- |
 | Who assigns CPUs | Each process, by the measured idle time. A claim is a lock on one byte of a file, so it ends with the process. | A list in `node.yaml`, which no default could fill. Fixed sets for each process, which waste CPUs near the machine's limit. |
 | A competitor that ignores the claims, such as another container | The loop gives up its CPU once it has been queued for a tenth of its run time for 1.5 s, with an exponential backoff. | Staying pinned: the last row above. |
-| A busy machine | No claim unless the shared CPUs are 60% idle, and none remains below 30%. | |
+| A busy machine | No claim unless the remaining shared CPUs would be 60% idle with the whole shared load, and none remains below 30%. Three eighths of the CPUs stay shared. | The first version tested the past idle time alone. By reasoning, 24 nodes on one machine would then all have claimed in the same period, and left four CPUs. |
 | The mask that `taskset` sets | It is read from the main thread, whose mask is never changed. | |
 | Threads that a pinned loop starts | They inherit its one CPU, so workers and helpers reset their mask first. | |
 

@@ -25,9 +25,12 @@ final class CpuPlacement {
     private static final int NO_CPU = -1;
     private static final double MIN_UTILIZATION_TO_PIN = 0.08;
     private static final double MIN_UTILIZATION_TO_STAY = 0.04;
-    private static final double MIN_IDLE_SHARE_TO_PIN = 0.6;
-    private static final double MIN_IDLE_SHARE_TO_STAY = 0.3;
-    private static final int MIN_UNCLAIMED_CPU_COUNT = 4;
+    private static final double MAX_SHARED_UTILIZATION_TO_PIN = 0.4;
+    private static final double MAX_SHARED_UTILIZATION_TO_STAY = 0.7;
+    private static final int MIN_SHARED_CPU_COUNT = 4;
+
+    /** A surge needs room before the next update. */
+    private static final double MIN_SHARED_CPU_FRACTION = 0.375;
 
     /** A pinned loop that is queued for this share of its run time has a competitor that ignores the claims. */
     private static final double MAX_QUEUED_SHARE = 0.1;
@@ -49,7 +52,7 @@ final class CpuPlacement {
     private BitSet allowedCpus = new BitSet();
 
     private Map<Integer, Long> idleNanosByCpu = Map.of();
-    private boolean hadClaims;
+    private BitSet previousClaimedCpus = new BitSet();
     private final AtomicInteger pinnedLoopCount = new AtomicInteger();
 
     private static final class Loop {
@@ -97,7 +100,7 @@ final class CpuPlacement {
         }
         BitSet claimedCpus = claims.findClaimedCpus(allowedCpus);
         if (loopsByThreadId.values().stream().anyMatch(loop -> loop.utilization >= MIN_UTILIZATION_TO_STAY)) {
-            updateClaims(sampleIdleShares(claimedCpus, elapsedNanos), claimedCpus);
+            updateClaims(sampleCpus(elapsedNanos), claimedCpus);
         } else {
             idleNanosByCpu = Map.of();
         }
@@ -106,10 +109,10 @@ final class CpuPlacement {
         }
         // A thread may have inherited a mask during the update that ended the last claim, so one more update lists the
         // threads.
-        if (claimedCpus.isEmpty() && !hadClaims) {
+        if (claimedCpus.isEmpty() && previousClaimedCpus.isEmpty()) {
             masksByThreadId.clear();
         }
-        hadClaims = !claimedCpus.isEmpty();
+        previousClaimedCpus = claimedCpus;
     }
 
     private void sampleLoop(int threadId, long elapsedNanos) throws IOException {
@@ -140,40 +143,44 @@ final class CpuPlacement {
         }
     }
 
-    /** Returns the idle share of each allowed and unclaimed CPU, or nothing if the previous period took no sample. */
-    private Map<Integer, Double> sampleIdleShares(BitSet claimedCpus, long elapsedNanos) throws IOException {
+    /** Returns the utilization of each allowed CPU, or nothing if the previous period took no sample. */
+    private Map<Integer, Double> sampleCpus(long elapsedNanos) throws IOException {
         Map<Integer, Long> previous = idleNanosByCpu;
         idleNanosByCpu = kernel.readIdleNanosByCpu();
-        Map<Integer, Double> idleSharesByCpu = new HashMap<>();
+        Map<Integer, Double> utilizationByCpu = new HashMap<>();
         idleNanosByCpu.forEach((cpu, nanos) -> {
-            if (allowedCpus.get(cpu) && !claimedCpus.get(cpu) && previous.containsKey(cpu)) {
-                idleSharesByCpu.put(cpu, (double) (nanos - previous.get(cpu)) / elapsedNanos);
+            if (allowedCpus.get(cpu) && previous.containsKey(cpu)) {
+                utilizationByCpu.put(cpu, 1 - (double) (nanos - previous.get(cpu)) / elapsedNanos);
             }
         });
-        return idleSharesByCpu;
+        return utilizationByCpu;
     }
 
     /** Also updates {@code claimedCpus}. */
-    private void updateClaims(Map<Integer, Double> idleSharesByCpu, BitSet claimedCpus) throws IOException {
-        double idleShare = idleSharesByCpu.values().stream()
-                .mapToDouble(Double::doubleValue)
-                .average()
-                .orElse(0);
-        var candidateCpus = idleSharesByCpu.keySet().stream()
-                .sorted(Comparator.comparing(idleSharesByCpu::get).reversed())
+    private void updateClaims(Map<Integer, Double> utilizationByCpu, BitSet claimedCpus) throws IOException {
+        boolean crowded = sumSharedLoad(utilizationByCpu, claimedCpus)
+                > MAX_SHARED_UTILIZATION_TO_STAY * countSharedCpus(claimedCpus);
+        // The load of the CPUs that others have claimed during the period may yet move to the shared ones. If it did
+        // not count,
+        // the processes of a machine would each find room for their loops in the same period.
+        double sharedLoad = sumSharedLoad(utilizationByCpu, previousClaimedCpus);
+        double minSharedCount = Math.max(
+                Math.max(MIN_SHARED_CPU_COUNT, MIN_SHARED_CPU_FRACTION * allowedCpus.cardinality()),
+                sharedLoad / MAX_SHARED_UTILIZATION_TO_PIN);
+        var candidateCpus = utilizationByCpu.keySet().stream()
+                .sorted(Comparator.comparing(utilizationByCpu::get))
                 .iterator();
         for (Loop loop : loopsByThreadId.values()) {
-            if (idleShare < MIN_IDLE_SHARE_TO_STAY && loop.cpu != NO_CPU) {
+            if (crowded && loop.cpu != NO_CPU) {
                 claimedCpus.clear(loop.cpu);
                 unpinLoop(loop);
             }
-            boolean eligible = idleShare >= MIN_IDLE_SHARE_TO_PIN
-                    && loop.utilization >= MIN_UTILIZATION_TO_PIN
-                    && loop.remainingBackoffCount == 0;
+            boolean eligible =
+                    !crowded && loop.utilization >= MIN_UTILIZATION_TO_PIN && loop.remainingBackoffCount == 0;
             while (eligible
                     && loop.cpu == NO_CPU
                     && candidateCpus.hasNext()
-                    && allowedCpus.cardinality() - claimedCpus.cardinality() > MIN_UNCLAIMED_CPU_COUNT) {
+                    && countSharedCpus(claimedCpus) - 1 >= minSharedCount) {
                 int cpu = candidateCpus.next();
                 if (claims.tryClaim(cpu)) {
                     loop.cpu = cpu;
@@ -182,6 +189,18 @@ final class CpuPlacement {
                 claimedCpus.set(cpu);
             }
         }
+    }
+
+    /** Returns the number of busy CPUs apart from {@code claimedCpus}. */
+    private static double sumSharedLoad(Map<Integer, Double> utilizationByCpu, BitSet claimedCpus) {
+        return utilizationByCpu.entrySet().stream()
+                .filter(entry -> !claimedCpus.get(entry.getKey()))
+                .mapToDouble(Map.Entry::getValue)
+                .sum();
+    }
+
+    private int countSharedCpus(BitSet claimedCpus) {
+        return allowedCpus.cardinality() - claimedCpus.cardinality();
     }
 
     private void unpinLoop(Loop loop) throws IOException {
@@ -195,7 +214,7 @@ final class CpuPlacement {
     /** A process with other allowed CPUs, or another user of the claims' file, can claim nearly all of this one's. */
     private void applyMasks(BitSet claimedCpus) throws IOException {
         BitSet sharedCpus = (BitSet) allowedCpus.clone();
-        if (allowedCpus.cardinality() - claimedCpus.cardinality() >= MIN_UNCLAIMED_CPU_COUNT) {
+        if (countSharedCpus(claimedCpus) >= MIN_SHARED_CPU_COUNT) {
             sharedCpus.andNot(claimedCpus);
         }
         Set<Integer> threadIds = kernel.listThreadIds();

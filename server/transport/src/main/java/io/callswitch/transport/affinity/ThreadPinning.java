@@ -1,6 +1,7 @@
 package io.callswitch.transport.affinity;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.locks.LockSupport;
@@ -68,7 +69,7 @@ public final class ThreadPinning {
             long nowNanos = System.nanoTime();
             try {
                 started.updatePlacement(nowNanos - previousNanos);
-            } catch (IOException exception) {
+            } catch (IOException | UncheckedIOException exception) {
                 // A process that is out of file descriptors cannot read the statistics.
                 LOGGER.debug("Cannot update the threads' CPUs", exception);
             }

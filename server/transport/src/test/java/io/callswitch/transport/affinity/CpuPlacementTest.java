@@ -61,6 +61,22 @@ class CpuPlacementTest {
     }
 
     @Test
+    void claimsNothingIfOthersHaveJustTakenTheRoom() throws IOException {
+        machine.idleShare = 0.7;
+        runPeriods(1);
+        machine.claimedCpus.set(6, 8);
+        runPeriods(1);
+        assertThat(placement.getPinnedLoopCount())
+                .as("with a load of 2.4 for 5 CPUs")
+                .isZero();
+
+        runPeriods(1);
+        assertThat(placement.getPinnedLoopCount())
+                .as("with a load of 1.8 for 5 CPUs")
+                .isOne();
+    }
+
+    @Test
     void releasesTheCpuOfAnIdleLoop() throws IOException {
         runPeriods(2);
         machine.utilization = 0.01;
