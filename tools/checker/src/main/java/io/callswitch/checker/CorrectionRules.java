@@ -99,7 +99,8 @@ final class CorrectionRules {
         return hasEvictedLegs
                 || legs.size() > MAX_REQUIRED_COUNT
                 || lostRecordLegIds.contains(leg.legId)
-                || leg.peers.stream().anyMatch(peer -> lostRecordLegIds.contains(peer.legId));
+                || leg.peers.stream()
+                        .anyMatch(peer -> lostRecordLegIds.contains(peer.legId) || leg.hasLeftBeforeTarget(peer));
     }
 
     synchronized void finish() {

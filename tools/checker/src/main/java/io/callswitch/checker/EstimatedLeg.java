@@ -60,7 +60,6 @@ final class EstimatedLeg {
     boolean lacksCorrection() {
         return correction == null
                 && !mayBeFinal
-                && peers.stream().noneMatch(this::hasLeftBeforeTarget)
                 && phone != null
                 && !phone.unused()
                 && bill != null
@@ -68,7 +67,7 @@ final class EstimatedLeg {
     }
 
     /** No record shows whether this leg then waited for that target. */
-    private boolean hasLeftBeforeTarget(EstimatedLeg peer) {
+    boolean hasLeftBeforeTarget(EstimatedLeg peer) {
         long hangupMicros = peer.phone == null ? 0 : peer.phone.hungUpAtMicros();
         return hangupMicros != 0 && Math.max(hangupMicros, aloneAtMicros) + TOLERANCE_MICROS < ringingThroughMicros;
     }

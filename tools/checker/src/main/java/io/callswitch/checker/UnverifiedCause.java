@@ -12,6 +12,6 @@ public enum UnverifiedCause {
     FINISHED_ID_WINDOW,
     /** A phone's record arrived after {@link CheckerSettings#phoneWindow}, or its leg is older than the history. */
     PHONE_WINDOW,
-    /** An estimate has no correction, which the exit of an instance that had a leg of its call, or more estimates than a shard remembers may explain. */
+    /** An estimate has no correction, which the exit of an instance that had a leg of its call, a target that failed after a peer's hangup, or more estimates than a shard remembers may explain. */
     UNCORRECTED_ESTIMATE
 }

@@ -33,6 +33,29 @@ class DelayedSignalRulesTest extends TimelineFixture {
         assertVerdict(valid, Rule.BILL_MISMATCH);
     }
 
+    /** Leg f hangs up at second 20, and the target h fails before or after that. Only f's estimate is corrected. */
+    @ParameterizedTest
+    @CsvSource({"10,false", "30,true"})
+    void requiresCorrectionUnlessTargetFailedAfterHangupOfPeer(int failureSecond, boolean valid) {
+        addEvent("leg.created {'leg_id':'g','data':{}}");
+        addEvent("leg.created {'leg_id':'h','data':{}}");
+        addEvent("leg.hangup {'leg_id':'h','time':@%d,'data':{'reason':'ring_timeout','ended_at':@%1$d}}"
+                .formatted(failureSecond));
+        for (String legId : List.of("f", "g")) {
+            addEvent("leg.hangup {'leg_id':'" + legId
+                    + "','time':@62,'data':{'reason':'trunk_lost','estimated':true,'ended_at':@2}}");
+        }
+        addEvent("call.ended {'time':@62,'data':{}}");
+        checker.recordPhone(new PhoneRecord("f", 0, toMicros(20), toMicros(70), List.of()));
+        checker.recordPhone(new PhoneRecord("g", 0, 0, toMicros(70), List.of()));
+        callId = "K";
+        sequence = 0;
+        addEvent(
+                "bill.corrected {'leg_id':'f','time':@70,'interaction_id':'iF','data':{'source_call_id':'F','reason':'hangup','ended_at':@20}}");
+
+        assertVerdict(valid, Rule.CORRECTION_MISSING);
+    }
+
     /** A command answers f at second 6. If a record exists, it says that the phone answered at second 2. */
     @ParameterizedTest
     @CsvSource({
