@@ -53,6 +53,20 @@ class CatchUpRateTest {
     }
 
     @Test
+    void voterIsReadyOnlyOnceItIsCloseToTheLeader() {
+
+        scenario.network.isolate("c");
+        proposeFor(2 * SECOND);
+        scenario.network.heal();
+
+        do {
+            proposeFor(10_000);
+        } while (!scenario.getReplication("c").isReady());
+
+        assertThat(countMissingBytes()).isLessThan(4_000_000);
+    }
+
+    @Test
     void voterThatTheMajorityNeedsHasNoLimit() {
         scenario.simulation.runFor(SECOND / 5);
         scenario.getMachine("b").crash();

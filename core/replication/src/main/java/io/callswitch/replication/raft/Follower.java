@@ -27,6 +27,9 @@ final class Follower implements Role {
     /** A learner that catches up syncs this many times within the sender's window. */
     private static final int LEARNER_SYNCS_PER_WINDOW = 8;
 
+    /** After a long catch-up, the commit index of its start is itself far behind. */
+    private static final long MAX_CATCH_UP_INDEX_AGE_MICROS = 300_000;
+
     private final Replica replica;
     private final GroupContext group;
     private final NodeContext node;
@@ -46,6 +49,8 @@ final class Follower implements Role {
 
     /** The index to apply before the replica counts as caught up. */
     private long catchUpIndex = Long.MAX_VALUE;
+
+    private long catchUpIndexMicros;
 
     /** The last index that the leader has synced while the two were a majority. See {@link Leader}. */
     private long conditionalCommitIndex;
@@ -177,8 +182,8 @@ final class Follower implements Role {
     void handleAppend(Peer source, Append append) {
         if (!append.isRelayed()) {
             readSequence = Math.max(readSequence, append.getReadSequence());
-            if (catchUpIndex == Long.MAX_VALUE) {
-                catchUpIndex = append.getCommitIndex();
+            if (!hasAppliedBacklog()) {
+                updateCatchUpIndex(append.getCommitIndex());
             }
         }
         if (installer.isInstalling()) {
@@ -191,6 +196,14 @@ final class Follower implements Role {
             acceptAppend(source, append);
         } else {
             rejectAppend(source, append);
+        }
+    }
+
+    private void updateCatchUpIndex(long commitIndex) {
+        long nowMicros = node.scheduler.getMonotonicMicros();
+        if (catchUpIndex == Long.MAX_VALUE || nowMicros - catchUpIndexMicros > MAX_CATCH_UP_INDEX_AGE_MICROS) {
+            catchUpIndex = commitIndex;
+            catchUpIndexMicros = nowMicros;
         }
     }
 
