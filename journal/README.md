@@ -60,6 +60,7 @@ the code of its time; [the manual](../README.md#documentation) describes today's
 [replication-commit-path](decisions/replication-commit-path.md),
 [replication-failure-detection](decisions/replication-failure-detection.md),
 [replication-membership](decisions/replication-membership.md),
+[failover](decisions/failover.md),
 [flat-replication](decisions/flat-replication.md),
 [peer-transport](decisions/peer-transport.md),
 [codecs](decisions/codecs.md),

@@ -20,3 +20,28 @@ Two power losses on separate machines at scale 0.5 left no violation and no fail
 There were 416 elections and 316 handoffs, since cold switch nodes counted as degraded.
 
 **Rejected.** An ahead-of-time class cache saved 1.1 s of a start of 3.5-4 s, but needs a training run of 20 s for each build.
+
+## Where a restart's time goes
+
+A trace of each process, on 32 cores of which the host withheld a fifth, had these medians for a switch node, in seconds: `main` 0.9, configuration 2.0, listening 4.9, snapshots restored 6.9,
+shards owned 9.4, commands recovered 14.1. Snapshots were already restored on all shard loops.
+
+| Cause | Change |
+| --- | --- |
+| One thread loaded 6,200 classes: Logback's XML parser, Jackson, Netty and the message descriptors in turn | Each library starts on a thread of its own, and a node skips `logback.xml` |
+| The log is written with `O_DIRECT`, so recovery read 230 MB from the disk, one file at a time | Other threads read the files ahead of it |
+| Each replayed entry was parsed in recovery, parsed again when read, and encoded again on the core thread | Replay and catch-up pass the stored records on |
+| All 192 logs were replayed together, and a read was discarded if its loop was full by then | Eight reads at a time, only for a loop with room, and those of won groups first |
+| Collapsing the heap into huge pages copied 2 GiB meanwhile | It follows the warm-up |
+
+The changes were not timed one by one. With the first, third and fifth, and an earlier form of the fourth, four crashes in one run on a quiet machine compared JVM options. The state grows with each crash.
+
+| Options | Listening | Last shard owned | Commands recovered, s |
+| --- | --- | --- | --- |
+| As shipped | 2.8 | 5.3 | 7.0 |
+| Six compiler threads | 3.3 | 6.2 | 7.7 |
+| An ahead-of-time cache, trained on a start and its warm-up | 2.6 | 4.5 | 5.8 |
+| Both, and `-Xms32m` | 2.4 | 5.5 | 7.5 |
+
+Committing the initial 2 GiB heap delays `main` by 0.65 s, but growing it during the replay costs more. The cache shortened the whole by over a second in that one sample.
+It is not shipped, because each JDK and build needs a training run of about 20 s, which would delay a first `up`. With ZGC, JDK 25 stores no heap objects in it, so lambdas are still linked at each start.

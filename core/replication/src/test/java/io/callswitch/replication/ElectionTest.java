@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Durations in these tests are simulated time. */
@@ -82,8 +83,9 @@ class ElectionTest {
         assertThat(scenario.cluster.findLeader(GROUP)).isPresent();
     }
 
-    @Test
-    void extendsTimeoutOfLeaderThatWasRecentlyLate() {
+    @ParameterizedTest
+    @CsvSource({"10,600000", "40,320000"})
+    void extendsTimeoutOfLeaderThatWasRecentlyLate(long quietSeconds, long lastPauseMicros) {
         for (long pauseMicros : List.of(300_000L, 600_000L)) {
             scenario.getMachine("a").pause();
             scenario.simulation.runFor(pauseMicros);
@@ -92,9 +94,9 @@ class ElectionTest {
         }
         assertThat(scenario.getCount("elections")).isEqualTo(1);
 
-        scenario.simulation.runFor(40 * SECOND);
+        scenario.simulation.runFor(quietSeconds * SECOND);
         scenario.getMachine("a").pause();
-        scenario.simulation.runFor(320_000);
+        scenario.simulation.runFor(lastPauseMicros);
 
         assertThat(scenario.getCount("elections")).isEqualTo(2);
     }

@@ -16,6 +16,8 @@ class LargeCallTimersTest {
     private static final int CALL_COUNT = 6;
     private static final int PLAYBACK_COUNT = 520;
     private static final long SHORT_STALL_MICROS = 410_000;
+    /** Exceeds the longest failure timeout. */
+    private static final long DEPOSING_STALL_MICROS = 1_500_000;
 
     private final TestCluster cluster = new TestCluster();
     private final long deadlineMicros = cluster.simulation.getNowMicros() + 120 * SECOND;
@@ -33,7 +35,7 @@ class LargeCallTimersTest {
     @Test
     @ExpectedFailure(bug = "limits-4", message = "delay of the last end")
     void waitsOnceForManualSignalsIfEachEndDeposesTheOwner() {
-        assertSingleWait(this::isOwner, SECOND);
+        assertSingleWait(this::isOwner, DEPOSING_STALL_MICROS);
     }
 
     private boolean isOwner(String nodeId) {
@@ -53,13 +55,33 @@ class LargeCallTimersTest {
                     .map(cluster::getMachine)
                     .toList();
             machines.forEach(SimulatedMachine::pause);
-            cluster.runFor(stallMicros);
+            if (stallMicros == DEPOSING_STALL_MICROS) {
+                deposePausedOwner();
+            } else {
+                cluster.runFor(stallMicros);
+            }
             machines.forEach(SimulatedMachine::resume);
         }
 
         assertThat(cluster.simulation.getNowMicros() - deadlineMicros)
                 .as("delay of the last end")
                 .isLessThan(CALL_COUNT * stallMicros + 5 * SECOND);
+    }
+
+    /** The others stall briefly too, because an owner that starts within 300 ms of a deadline waits for no retry. */
+    private void deposePausedOwner() {
+        List<SimulatedMachine> others = TestCluster.NODE_IDS.stream()
+                .filter(nodeId -> !isOwner(nodeId))
+                .map(cluster::getMachine)
+                .toList();
+        others.forEach(SimulatedMachine::pause);
+        cluster.runFor(SHORT_STALL_MICROS);
+        others.forEach(SimulatedMachine::resume);
+        cluster.runFor(DEPOSING_STALL_MICROS - SHORT_STALL_MICROS);
+        assertThat(TestCluster.NODE_IDS)
+                .as("the paused owner and its successor")
+                .filteredOn(this::isOwner)
+                .hasSize(2);
     }
 
     /** Returns false, and ends the call, if it belongs to another shard than 0. */

@@ -1,0 +1,50 @@
+# Failover: timeouts, reconnects and a node's return
+
+**Problem.** `node-failure` stalled 250-414 ms after a kill and 659-799 ms after a pause or an isolation, against the required 250 and 600.
+`site-loss` missed two limits. A temporary patch logged each stage in every process, on one clock. All runs had 0 violations.
+
+## What the first trace showed
+
+One run on 32 cores of which the host withheld about a fifth, so the order of the stages is informative and their lengths are inflated.
+
+| Symptom | Cause | Change |
+| --- | --- | --- |
+| A pause is detected after 415-515 ms | A fixed timeout | 1 |
+| A partitioned site holds its clients' requests for 1.4 s | A node shares groups with few others, and times the rest out after 1.6 s. Until then it counts as online. | 2 |
+| Consumers of a paused gateway leave after 510 ms | The SDK waited 200 ms before a probe of 300 ms | 3 |
+| They then reconnect over 0.5-1.3 s | The connects were committed within 40 ms. The delivery thread then ran 2 ms of queued tasks per cycle, and its first streams made the cycles long by catching up. | 4 |
+| A restarted site stalls calls for 3.4 s | It was ready, and got all its shards in half a second, 2 to 3 s before its warm-up ended | 5 |
+| Everything is slow for 0.5 s after a link returns | Probably the catch-up, with up to 8 MiB in flight for each of 64 groups | 6 |
+| A stall of 8 s while a site flaps | By the affected actions, new calls that the earlier admission refused, having taken the cut for congestion | That admission was replaced |
+
+**Wrong guess:** that a flapping site wins shards back and loses them again. Both flaps had only the elections of their first cut. There are about 100 when the site
+also holds half of the shards of a site that has just flapped. A site's partition had 67, so the earlier 83 did not recur.
+
+## Changes
+
+1. **A timeout for each link,** from the jitter of its heartbeats: 300 ms at least, and 1 s at most. The round trip does not enter it, since it does not change the gaps between messages.
+   Campaign delays already included it. Heartbeats stay at 100 ms.
+2. **Fast heartbeats from all nodes for 1.2 s after a timeout.** The existing request for an interval carries it, so release 0.3.0 answers too. Fast heartbeats at all times would cost 2,000 messages a second per node at 100 nodes.
+3. **The SDK probes after 50 ms of silence,** but an idle gateway no more often than before.
+4. **Queued tasks get up to twice the time of the rest of the cycle,** at most 20 ms. Running one batch's results as one task was rejected: they could overtake the feed's events in the same queue.
+5. **Shards return after the warm-up, doubling each second.** Two accidents had paced them before: a handoff makes its target briefly not ready, which restarted the 2 s of stability, and a scan that found nothing slept for 500 ms.
+6. **One budget for a node's catch-up to distant voters.** A fixed rate cannot drain a backlog at ten times the load, and a window gives a rate that depends only on the distance. So it follows the node's own proposals.
+   With it, a follower was ready when it reached the commit index of its return, with half of its backlog left. On separate machines, three such sequencers and a gateway were degraded by lags of 2 to 8 s. That index is now renewed every 300 ms.
+
+Two smaller changes were not measured alone. The feed's leader does not count distant publishers in its wait. A saturated feed leader is compared with its neighbors' core threads, and no longer with their delivery threads.
+
+### Why not under 300 ms
+
+| Obstacle | Size |
+| --- | --- |
+| Healthy virtual machines pause | 100-500 ms at a time on hosts that withhold 10-20% of the CPU. The first such pause after a quiet period has no history. |
+| An SDK repeats a command on another node only after `failoverTimeout` | 400 ms, so no shorter timeout of the servers reaches the goal of 250 |
+| A cut link is routed through a third node | After 300-420 ms |
+
+A half-life of 20 s forgot a host's pauses within a minute, and one of minutes would remember a JVM's start. So it is a third of the peer's age.
+
+### Not built
+
+- **Resending unconfirmed publications without a probe.** They are read from the log's cache, which is memory. Skipping the probe saves one round trip, but the intake answers each repeated entry with a resend request, so owner and leader would loop unless that changes too.
+- **Accepting input before a new owner's first commit.** That commit takes 8-20 ms in a process that has taken shards over before, and 75 ms in one that has not, so the cost is cold code and not rounds.
+  Its profile is flat. Without the optimizing compiler's uncommon traps (`-XX:PerMethodTrapLimit=0 -XX:PerBytecodeTrapLimit=0`), the owners started 40 ms sooner, but the stall was the same: 348 against 350 ms.
