@@ -96,7 +96,9 @@ export class ResumingStream {
   #isMoving = false;
   /** The epoch of the last `ready` message. */
   #consumerEpoch = 0;
-  readonly #usesShortTimeouts: boolean;
+  /** Whether the last connection used the gateway's own URL, through which short timeouts cannot reach another one. */
+  #isDirect = false;
+  readonly #allowsShortTimeouts: boolean;
   readonly #timeoutMs: number;
 
   /** @param receivedOffset the offset through which every matching event was passed to `sink` */
@@ -107,7 +109,7 @@ export class ResumingStream {
     idleTimeoutMs: number | undefined,
     public receivedOffset: number | undefined,
   ) {
-    this.#usesShortTimeouts = idleTimeoutMs === undefined && source.gateways.hasSingleUrl;
+    this.#allowsShortTimeouts = idleTimeoutMs === undefined && source.gateways.hasSingleUrl;
     this.#timeoutMs = idleTimeoutMs ?? DEFAULT_IDLE_TIMEOUT_MS;
   }
 
@@ -172,13 +174,20 @@ export class ResumingStream {
     this.#retainedAttempt = undefined;
   }
 
+  get #usesShortTimeouts(): boolean {
+    return this.#allowsShortTimeouts && !this.#isDirect;
+  }
+
+  get #idleTimeoutMs(): number {
+    return this.#usesShortTimeouts ? SINGLE_URL_IDLE_TIMEOUT_MS : this.#timeoutMs;
+  }
+
   #isShortAttempt(): boolean {
     return this.#usesShortTimeouts && this.#failureCount > 0 && this.#failureCount <= SHORT_ATTEMPT_COUNT;
   }
 
   /** Resolves if the next connection should start after a loaded offset. */
   async #readConnection(url: string, attempt: AttemptController): Promise<undefined> {
-    const idleTimeoutMs = this.#usesShortTimeouts ? SINGLE_URL_IDLE_TIMEOUT_MS : this.#timeoutMs;
     // A gateway sends nothing while it scans from a stored offset to the cursor, so a fixed timeout might never suffice.
     const openTimeoutMs =
       this.#timeoutMs * (this.#hasValidatedOffset ? 1 : 2 ** Math.min(this.#openTimeoutCount, MAX_TIMEOUT_DOUBLINGS));
@@ -187,13 +196,13 @@ export class ResumingStream {
     const { gateways } = this.source;
     const minTimeoutMs = this.#usesShortTimeouts ? gateways.minAttemptTimeoutMs : 0;
     const readMessages = await attempt.runWithTimeout(
-      Math.max(this.#failureCount === 0 ? idleTimeoutMs : reconnectTimeoutMs, minTimeoutMs),
+      Math.max(this.#failureCount === 0 ? this.#idleTimeoutMs : reconnectTimeoutMs, minTimeoutMs),
       () => this.#openConnection(url + path, !gateways.isOnlyLocalUrl(url), attempt.signal),
     );
     gateways.reportLatency(performance.now() - this.#requestTimeMs);
     for (;;) {
       // The timeout runs only during a read, so a slow handler does not look like an unresponsive gateway.
-      const messages = await attempt.runWithTimeout(idleTimeoutMs, readMessages);
+      const messages = await attempt.runWithTimeout(this.#idleTimeoutMs, readMessages);
       if (!messages) throw new CallswitchError("unavailable", "refused", `The stream from ${url} has ended`);
       await this.#handleMessages(url, messages);
       if (this.connection && this.sink.loadOffset && this.receivedOffset === undefined) {
@@ -217,7 +226,7 @@ export class ResumingStream {
     const createAttemptUrl = () =>
       appendQuery(url, {
         after_offset: this.#resumesAtCursor ? undefined : this.receivedOffset,
-        heartbeat_ms: this.#usesShortTimeouts ? SINGLE_URL_HEARTBEAT_MS : undefined,
+        heartbeat_ms: this.#allowsShortTimeouts ? SINGLE_URL_HEARTBEAT_MS : undefined,
         movable: this.source.gateways.hasSingleUrl ? undefined : String(movable),
         instance_id: instance.id,
         attempt: ++instance.attemptCount,
@@ -249,6 +258,7 @@ export class ResumingStream {
         this.unmatchedRange.addHeartbeat(message.scanned_offset, message.unmatched_event_count);
       } else if (message.type === "ready") {
         this.#consumerEpoch = message.consumer_epoch;
+        this.#isDirect = message.gateway_url === url;
         this.#failureCount = 0;
         this.assignment.instance.hasConnected = true;
         this.#closeRetainedConnection();

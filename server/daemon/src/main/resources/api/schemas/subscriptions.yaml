@@ -149,6 +149,7 @@ ReadyMessage:
     type: {type: string, const: ready}
     consumer_epoch: {$ref: '#/components/schemas/Count'}
     after_offset: {$ref: '#/components/schemas/Offset'}
+    gateway_url: {type: string, description: 'The URL of the gateway itself, if the `Host` header names it. A client that used it needs no short timeouts.'}
 HeartbeatMessage:
   description: Every matching event up to `scanned_offset` has been sent.
   type: object

@@ -81,6 +81,10 @@ public final class DeliveryLoop {
         acknowledger.acknowledge(key, acknowledgment, callback);
     }
 
+    public String getGatewayUrl() {
+        return registry.getGatewayUrl();
+    }
+
     public ReadThrottle getReadThrottle() {
         return readThrottle;
     }

@@ -132,6 +132,7 @@ public final class StreamBalancer {
     }
 
     private void runTick() {
+        registry.setGatewayUrl(findUrl(environment.nodeId()));
         List<StreamMover.Sample> samples = listSamples();
         long cost = ShedPlanner.sumCosts(samples);
         requestSamples();
@@ -202,7 +203,7 @@ public final class StreamBalancer {
     }
 
     private void startRound(List<StreamMover.Sample> samples, long cost, Map<String, Long> targetCosts) {
-        String localUrl = findUrl(environment.nodeId());
+        String localUrl = registry.getGatewayUrl();
         List<StreamMover.Sample> candidates = samples.stream()
                 .filter(candidate ->
                         candidate.sending() && candidate.stream().getSink().isMovable(localUrl))
@@ -257,7 +258,7 @@ public final class StreamBalancer {
     private boolean shedStreams(List<StreamMover.Sample> samples) {
         Map<String, Long> nearCosts = findTargetCosts();
         Map<String, Long> costs = nearCosts.isEmpty() ? findTargetCosts(/* distant= */ true) : nearCosts;
-        String localUrl = findUrl(environment.nodeId());
+        String localUrl = registry.getGatewayUrl();
         long previousCount = shedCount;
         for (StreamMover.Sample sample : samples) {
             if (!costs.isEmpty() && sample.stream().getSink().hasAlternative(localUrl)) {
@@ -273,7 +274,7 @@ public final class StreamBalancer {
 
     /** Fewer streams end a delay of delivery. While no other gateway keeps up, a move would only add a connection and a backlog to the cluster's work. */
     private void shedNextStreams() {
-        String localUrl = findUrl(environment.nodeId());
+        String localUrl = registry.getGatewayUrl();
         List<StreamMover.Sample> movable = listSamples().stream()
                 .filter(sample -> sample.stream().getSink().hasAlternative(localUrl))
                 .toList();

@@ -48,6 +48,7 @@ public final class StreamRegistry implements FeedListener {
     private final Map<SubscriptionKey, List<Registration>> registrations = new HashMap<>();
 
     private final Set<SubscriptionKey> partitionedKeys = new LinkedHashSet<>();
+    private volatile String gatewayUrl = "";
     private boolean draining;
     private boolean degraded;
 
@@ -92,6 +93,15 @@ public final class StreamRegistry implements FeedListener {
             return draining ? DRAINING : DEGRADED;
         }
         return feed.isAvailable() ? null : FEED_LOST;
+    }
+
+    /** Returns this gateway's own URL, or an empty string until it is known. Thread-safe. */
+    public String getGatewayUrl() {
+        return gatewayUrl;
+    }
+
+    public void setGatewayUrl(String url) {
+        gatewayUrl = url;
     }
 
     public void setDegraded(boolean degraded) {

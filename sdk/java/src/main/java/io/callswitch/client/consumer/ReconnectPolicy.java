@@ -33,6 +33,7 @@ final class ReconnectPolicy {
     private int failureCount;
     private int readyTimeoutCount;
     private long retryHintMillis;
+    private boolean direct;
     private boolean hasConnected;
     private boolean interrupted;
     private long interruptionStartNanos;
@@ -44,7 +45,7 @@ final class ReconnectPolicy {
 
     /** With several URLs a liveness probe detects an unresponsive gateway. Through a single one, it could reach another gateway. */
     long getIdleTimeoutMillis() {
-        return gateways.hasSingleUrl()
+        return mayUseLoadBalancer()
                 ? Math.min(IDLE_TIMEOUT_MILLIS, SINGLE_URL_HEARTBEAT_MILLIS + failoverTimeoutMillis * 7 / 4)
                 : IDLE_TIMEOUT_MILLIS;
     }
@@ -73,6 +74,11 @@ final class ReconnectPolicy {
         hasConnected = true;
         failureCount = 0;
         readyTimeoutCount = 0;
+    }
+
+    /** Sets whether the URL of the last connection is the gateway's own. */
+    void setDirect(boolean direct) {
+        this.direct = direct;
     }
 
     /** Records an event or a heartbeat. A stream that always fails right after {@code ready} is still interrupted. */
@@ -110,8 +116,13 @@ final class ReconnectPolicy {
         return Math.max(minDelayMillis, isShortAttempt() ? backoffMillis - connectingMillis : backoffMillis);
     }
 
+    /** Short timeouts cannot reach another gateway through a gateway's own URL. They would only multiply the connections to one that is slow. */
+    private boolean mayUseLoadBalancer() {
+        return gateways.hasSingleUrl() && !direct;
+    }
+
     private boolean isShortAttempt() {
-        return gateways.hasSingleUrl() && failureCount > 0 && failureCount <= EndpointGroup.SHORT_ATTEMPT_COUNT;
+        return mayUseLoadBalancer() && failureCount > 0 && failureCount <= EndpointGroup.SHORT_ATTEMPT_COUNT;
     }
 
     private void logFailure(CallswitchException failure, boolean needsOperator) {

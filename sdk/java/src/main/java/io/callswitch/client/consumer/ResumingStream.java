@@ -392,6 +392,8 @@ final class ResumingStream implements MessageConnection.Listener {
         validationTimeoutCount = 0;
         closeRetainedConnection();
         recordReady();
+        policy.setDirect(formatUrl(Objects.requireNonNull(gateway))
+                .equals(message.path("gateway_url").asString("")));
         consumerEpoch = message.path("consumer_epoch").asLong(0);
         long afterOffset = message.path("after_offset").asLong();
         skipThrough(afterOffset);
@@ -432,12 +434,15 @@ final class ResumingStream implements MessageConnection.Listener {
 
     /** The token goes only to configured URLs. If {@code url} is not one of them, any other gateway is selected. */
     private void moveToGateway(String url) {
-        List<String> urls = gateways.endpoints().stream()
-                .map(endpoint -> endpoint.getUrl().toString().replaceFirst("/$", ""))
-                .toList();
+        List<String> urls =
+                gateways.endpoints().stream().map(ResumingStream::formatUrl).toList();
         preferredIndex =
                 urls.contains(url) ? urls.indexOf(url) : gateways.endpoints().indexOf(gateway);
         reconnect("Gateway " + gateway + " moved the stream to " + url);
+    }
+
+    private static String formatUrl(Endpoint endpoint) {
+        return endpoint.getUrl().toString().replaceFirst("/$", "");
     }
 
     /** Connects to another gateway at once, and counts no failure. */

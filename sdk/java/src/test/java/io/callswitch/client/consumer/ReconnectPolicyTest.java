@@ -38,6 +38,17 @@ class ReconnectPolicyTest {
     }
 
     @Test
+    void makesNoShortAttemptThroughTheOwnUrlOfAGateway() {
+        policy.recordReady();
+        policy.setDirect(true);
+
+        policy.recordFailure(Responses.createConnectionError(proxy, false, null));
+
+        assertThat(policy.getIdleTimeoutMillis()).isEqualTo(5_000);
+        assertThat(policy.getReadyTimeoutMillis()).isEqualTo(3_000);
+    }
+
+    @Test
     void stopsForUntrustedCertificatesOnlyBeforeTheFirstConnection() {
         CallswitchException failure = Responses.createConnectionError(proxy, false, new CertificateExpiredException());
 

@@ -125,6 +125,9 @@ final class ConsumerConnection implements StreamSink, StreamListener {
         sendControl("ready", formatRetryField(createRetryMillis()) + formatIdField(afterOffset), generator -> {
             generator.writeNumberProperty("consumer_epoch", consumerEpoch);
             generator.writeNumberProperty("after_offset", afterOffset);
+            if (isDirect(loop.getGatewayUrl())) {
+                generator.writeStringProperty("gateway_url", loop.getGatewayUrl());
+            }
         });
     }
 
