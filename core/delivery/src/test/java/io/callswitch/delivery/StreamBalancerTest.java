@@ -119,6 +119,19 @@ class StreamBalancerTest implements ClusterView {
     }
 
     @Test
+    void leavesASmallImbalanceAlone() {
+        for (int index = 0; index < 100; index++) {
+            var client = new Client(TestGateway.ALL, /* failsOver= */ true);
+            client.moveTo(index < 40 ? 0 : 1 + index % 2);
+            clients.add(client);
+        }
+
+        runSeconds(20);
+
+        assertThat(reconnectCount).isZero();
+    }
+
+    @Test
     void movesNothingToRecoveringOrColdGateway() {
         healthByNodeId.put("b", Health.RECOVERING);
         gateways.getLast().gateway.setWarmingUp(true);

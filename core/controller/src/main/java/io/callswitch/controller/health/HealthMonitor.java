@@ -66,8 +66,9 @@ public final class HealthMonitor {
                     Math.max(deliveryMicros - DELIVERY_LAG_ALLOWANCE_MICROS, feedMicros - FEED_LAG_ALLOWANCE_MICROS));
         }
 
+        /** Delivery threads that are behind take the CPU time of the others, and so cause their delays too. */
         boolean areMostlyOfDelivery() {
-            return deliveryMicros - DELIVERY_LAG_ALLOWANCE_MICROS == getMaxMicros();
+            return 2 * (deliveryMicros - DELIVERY_LAG_ALLOWANCE_MICROS) >= getMaxMicros();
         }
 
         /** Returns whether streams have the longest delay. */

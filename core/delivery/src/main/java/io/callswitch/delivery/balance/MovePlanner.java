@@ -15,6 +15,7 @@ final class MovePlanner {
     static final long MIN_EXCESS_COST = 2_000;
 
     private static final double TOLERANCE = 0.1;
+    private static final double START_TOLERANCE = 0.3;
     /** A target's cost at most doubles in a round, from this part of the mean, since a restarted gateway is slow at first. */
     private static final double INITIAL_SHARE = 0.25;
 
@@ -27,6 +28,13 @@ final class MovePlanner {
     static double computeExcess(long localCost, Map<String, Long> costsByTargetId) {
         double mean = computeMean(localCost, costsByTargetId);
         return localCost - mean > Math.max(MIN_EXCESS_COST, TOLERANCE * mean) ? localCost - mean : 0;
+    }
+
+    /** Returns whether the imbalance is large enough to begin moving streams. Each move delays its stream, and the costs vary. */
+    static boolean isImbalanceLarge(long localCost, Map<String, Long> costsByTargetId) {
+        double mean = computeMean(localCost, costsByTargetId);
+        return localCost > (1 + START_TOLERANCE) * mean
+                || costsByTargetId.values().stream().anyMatch(cost -> cost < (1 - 2 * START_TOLERANCE) * mean);
     }
 
     /**

@@ -46,6 +46,9 @@ public final class StreamBalancer {
     /** A thread can start about four times as many streams in a tick. Balancing moves half as many. */
     private static final int STORM_STREAMS_PER_TICK = 500;
 
+    /** A thread makes fewer writes when it is short of time, so only one that is nearly always busy has no room. */
+    private static final double SATURATED_UTILIZATION = 0.9;
+
     private static final Problem SHED =
             new Problem(ErrorCode.UNAVAILABLE, "This gateway cannot keep up with its streams. Connect to another one.");
     private static final Problem MOVED = new Problem(
@@ -64,6 +67,8 @@ public final class StreamBalancer {
     private final BooleanSupplier hasBetterGateways;
     private long tickMicros;
     private long tickOffset;
+    private long tickBusyMicros;
+    private boolean balancing;
     private boolean evacuating;
     private int shedStepCount;
     private long linkHoldEndMicros = Long.MIN_VALUE;
@@ -135,6 +140,7 @@ public final class StreamBalancer {
         registry.setGatewayUrl(findUrl(environment.nodeId()));
         List<StreamMover.Sample> samples = listSamples();
         long cost = ShedPlanner.sumCosts(samples);
+        boolean saturated = measureUtilization() >= SATURATED_UTILIZATION;
         requestSamples();
         loadsByNodeId.values().removeIf(received -> received.expiryMicros() <= core.getMonotonicMicros());
         if (shedStreams(ShedPlanner.selectForLink(samples))) {
@@ -149,16 +155,31 @@ public final class StreamBalancer {
                 || cluster.getNodes().stream().anyMatch(node -> cluster.getHealth(node.getId()) != Health.HEALTHY)
                 || loadsByNodeId.values().stream()
                         .anyMatch(received -> received.load().getCost() > MovePlanner.MIN_EXCESS_COST)) {
-            reportLoad(cost, hasBacklog || !ShedPlanner.selectForLink(samples).isEmpty());
+            reportLoad(
+                    cost,
+                    saturated
+                            || hasBacklog
+                            || !ShedPlanner.selectForLink(samples).isEmpty());
         }
         Map<String, Long> targetCosts = findTargetCosts();
-        if (MovePlanner.computeExcess(cost, targetCosts) == 0) {
+        balancing = MovePlanner.computeExcess(cost, targetCosts) > 0
+                && (balancing || MovePlanner.isImbalanceLarge(cost, targetCosts));
+        if (!balancing) {
             imbalancedTicks = 0;
             waitTicks = MIN_WAIT_TICKS;
             expectedTargetCost = 0;
         } else if (pendingMoves.isEmpty() && ++imbalancedTicks >= waitTicks) {
             startRound(samples, cost, targetCosts);
         }
+    }
+
+    /** Returns the part of the time since the previous tick in which the delivery threads were busy. */
+    private double measureUtilization() {
+        long previousBusyMicros = tickBusyMicros;
+        tickBusyMicros = movers.stream().mapToLong(StreamMover::getBusyMicros).sum();
+        return (double) (tickBusyMicros - previousBusyMicros)
+                / movers.size()
+                / (double) Math.max(1, core.getMonotonicMicros() - tickMicros);
     }
 
     private void requestSamples() {

@@ -11,6 +11,9 @@ final class StreamMover {
     /** After this time, the {@code closing} message must be behind a backlog, which a reset discards. */
     private static final long RESET_DELAY_MICROS = 150_000;
 
+    /** A stream with a high rate often fills its socket, and is still only milliseconds late. */
+    private static final double MIN_BLOCKED_LAG_SECONDS = 0.5;
+
     private final DeliveryLoop loop;
     private volatile List<Sample> samples = List.of();
 
@@ -43,6 +46,10 @@ final class StreamMover {
         return samples;
     }
 
+    long getBusyMicros() {
+        return loop.getScheduler().getBusyMicros();
+    }
+
     void requestSample(double feedEventsPerSecond) {
         if (!samples.isEmpty() || loop.getContext().metrics().openStreams.sum() > 0) {
             loop.getScheduler().execute(() -> sampleStreams(feedEventsPerSecond));
@@ -64,6 +71,7 @@ final class StreamMover {
     }
 
     private void sampleStreams(double feedEventsPerSecond) {
+        long lateOffset = loop.getFanOut().getOffset() - (long) (MIN_BLOCKED_LAG_SECONDS * feedEventsPerSecond);
         samples = loop.listStreams().stream()
                 .map(stream -> new Sample(
                         stream,
@@ -71,7 +79,8 @@ final class StreamMover {
                         stream.getCost().getEventRate(),
                         stream.isSending(),
                         stream.isStarting(),
-                        stream.getCost().sampleSocket(stream.isBehindSocket())))
+                        stream.getCost()
+                                .sampleSocket(stream.isBehindSocket() && stream.getScannedOffset() < lateOffset)))
                 .toList();
     }
 }

@@ -291,7 +291,9 @@ public final class FanOut {
                 && laggingStreamCount < context.settings().maxStartingStreams() / STARTING_TO_WAITING_STREAMS_RATIO) {
             return Math.ceilDiv(turnMicros, LIVE_PRIORITY_RATIO);
         }
-        long catchUpMicros = MIN_CATCH_UP_RATIO * newBytes / WorkBudget.RENDERED_BYTES_PER_MICROSECOND;
+        long catchUpMicros = MIN_CATCH_UP_RATIO
+                * (newBytes / WorkBudget.RENDERED_BYTES_PER_MICROSECOND
+                        + newBytes / WorkBudget.MATCHED_BYTES_PER_MICROSECOND);
         return Math.clamp(liveWork.getUsedMicros() + catchUpMicros, turnMicros, MAX_TURNS_PER_CYCLE * turnMicros);
     }
 

@@ -80,8 +80,7 @@ final class PageLoader {
     List<EventPage> takePages(ReaderGroup group, long limitOffset, Lane lane) {
         List<EventPage> pages = new ArrayList<>();
         long offset = group.getOffset();
-        for (long byteCount = 0;
-                offset < limitOffset && byteCount < context.settings().stepBytes(); ) {
+        for (long byteCount = 0; offset < limitOffset && byteCount < group.getStepBytes(); ) {
             EventPage page = takePage(offset + 1);
             if (page == null) {
                 break;

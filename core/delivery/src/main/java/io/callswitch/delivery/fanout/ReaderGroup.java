@@ -35,6 +35,7 @@ final class ReaderGroup {
     /** A scanner passes most events by their signatures. */
     private static final int SCANNED_BYTES_PER_MICROSECOND = 30_000;
 
+    private static final int MAX_STEP_FACTOR = 4;
     private static final int MAX_SEARCHED_CALL_COUNT = 256;
 
     private static final int MICROS_PER_MOVED_STREAM = 2;
@@ -108,6 +109,12 @@ final class ReaderGroup {
 
     boolean isEmpty() {
         return countReaders() == 0;
+    }
+
+    /** A lagging group that selects few events makes larger steps, which the helper threads can share. */
+    long getStepBytes() {
+        double factor = live ? 1 : Math.min(MAX_STEP_FACTOR, Math.floor(1 / index.getSelectedFraction()));
+        return ((long) factor) * context.settings().stepBytes();
     }
 
     boolean hasPendingEvents() {

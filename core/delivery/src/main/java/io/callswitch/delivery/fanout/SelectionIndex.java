@@ -69,6 +69,11 @@ final class SelectionIndex {
         }
     }
 
+    /** Returns the part of the previous pages that was selected, or 1 before the first. */
+    double getSelectedFraction() {
+        return unfiltered.isEmpty() ? selectedFraction : 1;
+    }
+
     /** Returns whether {@code pages} are large enough to be encoded one by one, on several threads and once for all loops. */
     boolean areWorthEncoding(List<EventPage> pages) {
         return countBytes(pages) >= sharedPageBytes * pages.size();

@@ -2,7 +2,7 @@ package io.callswitch.delivery.fanout;
 
 /** Adds up the estimated CPU time of delivery work. Sizes are those of encoded events. A clock would miss the writes, which run at the end of the cycle. */
 final class WorkBudget {
-    static final int MATCHED_BYTES_PER_MICROSECOND = 1500;
+    static final int MATCHED_BYTES_PER_MICROSECOND = 700;
 
     /** Also the speed of an encoder that compresses or converts the JSON. */
     static final int RENDERED_BYTES_PER_MICROSECOND = 180;

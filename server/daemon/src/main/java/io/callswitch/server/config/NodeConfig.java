@@ -110,7 +110,7 @@ public record NodeConfig(
                 new Quotas(10_000, 10_000),
                 "threads",
                 new Threads(
-                        Math.max(1, Runtime.getRuntime().availableProcessors() / 4),
+                        Math.max(1, Runtime.getRuntime().availableProcessors() / 2),
                         Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4),
                         /* pinEventLoops= */ true,
                         /* roundInterval= */ null),
