@@ -5,6 +5,7 @@ the code of its time; [the manual](../README.md#documentation) describes today's
 
 ## Where the time goes
 
+[profile-of-one-machine](decisions/profile-of-one-machine.md),
 [profile-of-0.3.0](decisions/profile-of-0.3.0.md),
 [baseline](decisions/baseline.md),
 [latency-breakdown](decisions/latency-breakdown.md),

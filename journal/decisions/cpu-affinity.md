@@ -34,7 +34,7 @@ So **the gain needs every busy process of the machine to cooperate.** A client o
 | A competitor that ignores the claims, such as another container | The loop gives up its CPU once it has been queued for a tenth of its run time for 1.5 s, with an exponential backoff. | Staying pinned: the last row above. |
 | A busy machine | No claim unless the remaining shared CPUs would be 60% idle with the whole shared load, and none remains below 30%. Three eighths of the CPUs stay shared. | The first version tested the past idle time alone. By reasoning, 24 nodes on one machine would then all have claimed in the same period, and left four CPUs. |
 | The mask that `taskset` sets | It is read from the main thread, whose mask is never changed. | |
-| Threads that a pinned loop starts | They inherit its one CPU, so workers and helpers reset their mask first. | |
+| Threads that a pinned loop starts | They inherit its one CPU, so each `Worker` thread and each thread of `ParallelRunner` resets its mask first. | |
 
 An update takes about 1.5 ms of a background thread, twice a second. Machines with at most four CPUs have no pinning, and separate machines were not measured.
 The Kafka of the comparison, and its clients, are not pinned; they might gain too.

@@ -22,3 +22,9 @@ The feed's leader still waits for a busy node in any site, for a sixth to a half
 
 **Separate machines were not measured.** With 3 ms rounds, 0.3.0 had a median of 19 ms on 15.2 cores there, against 28 ms on 10. So the median of 19 ms is likely, and **the limit of 11 cores is likely missed**.
 No interval reaches both: a round itself has to become cheaper.
+
+## Slow syncs
+
+On 24 separate switch nodes with syncs of about 1.1 ms, one run each, rounds of 3 ms had a median of 28.7 ms on 13.9 cores, and a fixed 6 ms had 29.2 on 12.2. The core threads were in a sync 42-48% of the time,
+which the load does not count. So a node now takes 6 ms while its mean sync is over 0.9 ms, until that falls below 0.66. Counting the sync as load was rejected by reasoning: on one machine, `shift-change` would then be
+near the 85% at which the interval doubles.

@@ -109,4 +109,4 @@ none was made. A flatter layout was not built. In the order of their expected ga
 ## The cost at the customer's size
 
 With the loops, the one delivery path, the new signal rules and the site data path together, `shift-change` took 4.05, 3.67 and 4.37 server cores, against 3.44, 3.43 and 3.77 for 0.3.0 in alternating runs.
-That is 7 to 18% more. An earlier run, before the `parser` thread and the last changes of the rounds, had shown no increase. Which change costs it is not isolated.
+That is 7 to 18% more. An earlier run, before the `parser` thread and the last changes of the rounds, had shown no increase. [A later profile](profile-of-one-machine.md#the-increase-since-030) isolates it.
