@@ -37,7 +37,7 @@ public record DeliverySettings(
     public static DeliverySettings createDefault() {
         return new DeliverySettings(
                 /* maxStreams= */ 20_000,
-                /* maxStartingStreams= */ 2048,
+                /* maxStartingStreams= */ 8192,
                 /* pageBytes= */ 64 << 10,
                 /* stepBytes= */ 512 << 10,
                 /* recentBytes= */ 128 << 20,

@@ -33,7 +33,7 @@ public final class FanOut {
     /** While this many streams are opening, more will follow, and a later scan serves them all. */
     private static final int STORM_STREAM_COUNT = 16;
     /** A storm's streams wait for each other only up to this part of the limit on starting streams, so that none is refused. */
-    private static final int STARTING_TO_WAITING_STREAMS_RATIO = 4;
+    private static final int STARTING_TO_WAITING_STREAMS_RATIO = 16;
 
     private static final int BUSY_STREAM_COUNT = 24;
     private static final long BUSY_DELAY_MICROS = 20_000;
