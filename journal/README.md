@@ -92,6 +92,7 @@ the code of its time; [the manual](../README.md#documentation) describes today's
 ## Delivery and SDKs
 
 [one-delivery-path](decisions/one-delivery-path.md),
+[stream-storms](decisions/stream-storms.md),
 [fan-out](decisions/fan-out.md),
 [delivery-rounds](decisions/delivery-rounds.md),
 [delivery-at-high-rates](decisions/delivery-at-high-rates.md),

@@ -77,4 +77,4 @@ held connections whose clients had already timed out, and each of those still co
 - Behind round robin, one closed stream in N reaches an idle gateway, and the others return. The balancer saw that as a failure, and waited four times as long. It now closes N times as many,
   and judges a round by what the targets gained. With five gateways and 150 streams behind haproxy, a restarted gateway had 18 after 17 s in one run. Before, it had 2 and 5 after 40 s.
 
-No run has yet shown the shedding of a gateway that cannot keep up; only unit tests cover it. A slow link to the consumers is [still not detected](../bugs/J12-slow-nodes-delay-delivery.md).
+[Storms of streams](stream-storms.md) continues this.

@@ -27,14 +27,29 @@ The search opened every newer segment, on the thread that stores events: 28 µs 
 
 A test with 200 segments counts the opened files; the gain was not timed. The search still probes one filter for each segment, and segments of earlier releases have none.
 
-## Not built: a new replica that serves before it has copied old segments
+## A new replica that serves before it has copied old segments
 
-A replica with a gap appends no entry, and copies from the oldest segment on. For a day of events that takes about 11 minutes, by extrapolation. Two designs were considered.
+A replica with a gap appended no entry, and copied from the oldest segment on. For a day of events that takes about 11 minutes, by extrapolation.
 
-- **A window in memory** lets a learner follow the log while it copies. But it could serve no snapshot, lineage filter, acknowledgment by call or stream that is seconds behind,
-  and a connected consumer cannot take its acknowledgments elsewhere.
-- **Backfill** starts the run at the source's latest checkpoint, which is at most 8 GiB behind, and copies the older segments into a second directory. When they are complete, it moves them
-  in and recovers the run. Until then, reads below the run fail as unavailable, the history index waits, and the replica is not promoted, so `FeedStateMachine`'s argument holds. A restart
-  can fall back to today's copy, through `lacksOldestEvents`. It needs a second `EventCopier`, and care with retention, generations and the disk budget.
+| Option | Judgment |
+| --- | --- |
+| A window in memory | It could serve no snapshot, lineage filter, acknowledgment by call or stream that is seconds behind. |
+| Backfill into a second directory | The files have to move in at the end, in an order that survives a crash. |
+| **Backfill in the same directory** | On the disk it is a run with a gap, which every release already repairs. So it needs no marker, and any recovery of the run falls back to the blocking copy. |
 
-Backfill is the one to build.
+The replica begins at its source's latest checkpoint of live calls. A backfilling replica must never answer a copy with its first checkpoint, which would tell the requester that the earlier
+events have expired; that check is on the worker, since a request can be queued before the backfill starts.
+
+It does not vote until the end. Its vote would lose nothing by itself, but a later change of members could then leave the old events on a minority. `/readyz` waits too, so that a rolling
+replacement does not wipe the next node. With checkpoints every two segments, 82 of 400 simulation seeds had a backfill, and all 400 passed. The time to the first stream was not measured.
+
+## The replay of one call
+
+A lagging group whose filters all name calls asks the index for their next block. The index lacked two kinds of events that such a filter matches: a split under its targets, and a
+correction under the call of its hangup. New segments have both, and say so in their summary; older ones are read whole. A test counts fewer than 10 pages for 20,000 events; the gain was not timed.
+
+## Reads beside writes
+
+At 250,000 events/s on separate machines, the store's one worker was 65-90% busy, and a lagging unfiltered stream got 110,000-200,000 events/s. Decompressing and concatenating its blocks was 37% of that worker.
+Three readers now do it, from a file that the worker opens, and nothing is concatenated. Finding each block's highest time was another 8%, and now reads only the field after an event's type.
+In a later run on 16 such gateways, with other changes too, delivery added 4 ms to the feed's latency.
