@@ -140,6 +140,16 @@ test("plots through a load balancer that alternates gateways, and names a proxy'
   await page.getByRole("alert").getByText("The proxy in front of the gateway answered with status 502.").waitFor();
 });
 
+test("lists the trunks, and warns of one without an instance", async (context) => {
+  await client.sendRequest("PUT", "/v1/trunks/carrier-a");
+  context.after(() => client.sendRequest("DELETE", "/v1/trunks/carrier-a"));
+  await openView("Cluster");
+
+  await getRow("simulator").getByText("active").waitFor();
+  await getRow("carrier-a").getByText("offline").waitFor();
+  await page.getByText("Trunk carrier-a has no instance that takes new calls.").waitFor();
+});
+
 test("lists subscriptions by lag", async () => {
   await client.createSubscription("dashboard", { filter: { queues: [MARKUP] } });
   const { lag_events } = await client.createSubscription("warehouse", { start: "earliest" });

@@ -11,6 +11,7 @@ import java.util.BitSet;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.Map;
 import java.util.Queue;
 import java.util.SequencedSet;
 
@@ -20,6 +21,8 @@ final class SignalSender {
     private final TrunkLinks links;
     private final long resendIntervalMicros;
     private final ResendBudget resendBudget = new ResendBudget();
+
+    private final Map<String, SendWindow> windowsByNodeId = new LinkedHashMap<>();
 
     /** In ascending order of {@code lastSendMicros}. */
     private final SequencedSet<TrunkLeg> unconfirmedLegs = new LinkedHashSet<>();
@@ -37,18 +40,24 @@ final class SignalSender {
 
     /** {@code signal} is the newest unconfirmed one of {@code leg}. */
     void sendSignal(TrunkLeg leg, Signal signal) {
-        String nodeId = addLeg(leg);
+        String nodeId = links.selectOwner(leg.getShard());
+        if (!admitLeg(leg, nodeId)) {
+            return;
+        }
         if (nodeId.equals(leg.lastNodeId)) {
             links.obtainBatch(nodeId).addSignals(signal);
         } else {
             // On another path this signal could overtake the earlier ones, and the owner would drop it.
-            resendSignals(leg, nodeId);
+            sendUnconfirmed(leg, nodeId);
         }
     }
 
     /** Sends the adoption or the handoff of {@code leg}. */
     void sendTransfer(TrunkLeg leg) {
-        resendSignals(leg, addLeg(leg));
+        String nodeId = links.selectOwner(leg.getShard());
+        if (admitLeg(leg, nodeId)) {
+            sendUnconfirmed(leg, nodeId);
+        }
     }
 
     void sendProbe(TrunkLeg leg) {
@@ -59,8 +68,18 @@ final class SignalSender {
 
     /** Stops resending for {@code leg}. */
     void removeLeg(TrunkLeg leg) {
-        if (unconfirmedLegs.remove(leg) && scheduler.getMonotonicMicros() - leg.lastSendMicros < resendIntervalMicros) {
+        if (!unconfirmedLegs.remove(leg)) {
+            return;
+        }
+        long nowMicros = scheduler.getMonotonicMicros();
+        if (nowMicros - leg.lastSendMicros < resendIntervalMicros) {
             resendBudget.recordSuccess();
+        }
+        SendWindow window = leg.window;
+        if (window != null) {
+            window.recordConfirmation(leg.lastSendMicros, nowMicros);
+            window.removeLeg(leg);
+            sendWaitingLegs(window);
         }
     }
 
@@ -68,14 +87,22 @@ final class SignalSender {
         if (movedShards.isEmpty()) {
             return;
         }
-        for (TrunkLeg leg : unconfirmedLegs) {
-            if (movedShards.get(leg.getShard())) {
-                resendSignals(leg, nodeId);
-            }
-        }
+        unconfirmedLegs.stream()
+                .filter(leg -> movedShards.get(leg.getShard()))
+                .toList()
+                .forEach(leg -> resendSignals(leg, nodeId));
     }
 
+    /** Also sends a leg that waits in its window, since an owner needs its signals. */
     void resendSignals(TrunkLeg leg, String nodeId) {
+        if (leg.window != null && leg.window.isWaiting(leg)) {
+            leg.window.removeLeg(leg);
+            markSent(leg);
+        }
+        sendUnconfirmed(leg, nodeId);
+    }
+
+    private void sendUnconfirmed(TrunkLeg leg, String nodeId) {
         leg.lastNodeId = nodeId;
         LegTransfer transfer = leg.transfer;
         if (transfer != null) {
@@ -97,13 +124,37 @@ final class SignalSender {
         }
     }
 
-    /** Returns the node to send to. */
-    private String addLeg(TrunkLeg leg) {
-        if (unconfirmedLegs.add(leg)) {
-            leg.lastSendMicros = scheduler.getMonotonicMicros();
-            leg.resendCount = 0;
+    /** Returns false while {@code leg} waits in the window of its node. */
+    private boolean admitLeg(TrunkLeg leg, String nodeId) {
+        if (!unconfirmedLegs.add(leg)) {
+            return leg.window == null || !leg.window.isWaiting(leg);
         }
-        return links.selectOwner(leg.getShard());
+        leg.lastSendMicros = scheduler.getMonotonicMicros();
+        leg.resendCount = 0;
+        return windowsByNodeId
+                .computeIfAbsent(nodeId, _ -> new SendWindow(resendIntervalMicros))
+                .addLeg(leg);
+    }
+
+    private void sendWaitingLegs(SendWindow window) {
+        for (TrunkLeg leg = window.pollWaitingLeg(); leg != null; leg = window.pollWaitingLeg()) {
+            markSent(leg);
+            sendUnconfirmed(leg, links.selectOwner(leg.getShard()));
+        }
+    }
+
+    private void markSent(TrunkLeg leg) {
+        unconfirmedLegs.addLast(leg);
+        leg.lastSendMicros = scheduler.getMonotonicMicros();
+    }
+
+    /** Returns whether the overdue {@code leg} counts as lost. It then leaves its window, so that an offline shard blocks no other. */
+    private static boolean expireLeg(TrunkLeg leg, long nowMicros) {
+        SendWindow window = leg.window;
+        if (window != null && !window.isWaiting(leg) && !window.isBehind(leg.lastSendMicros, nowMicros)) {
+            window.removeLeg(leg);
+        }
+        return leg.window == null;
     }
 
     /** Every second resend goes through another node, in case only the link to the owner is cut. */
@@ -112,6 +163,7 @@ final class SignalSender {
         // Shards take turns, so that the legs of an offline one cannot use the whole budget.
         Queue<Queue<TrunkLeg>> legsByShard = new ArrayDeque<>(unconfirmedLegs.stream()
                 .takeWhile(leg -> nowMicros - leg.lastSendMicros >= resendIntervalMicros)
+                .filter(leg -> expireLeg(leg, nowMicros))
                 .collect(groupingBy(TrunkLeg::getShard, LinkedHashMap::new, toCollection(ArrayDeque::new)))
                 .values());
         while (!legsByShard.isEmpty() && resendBudget.tryAcquire(nowMicros)) {
@@ -120,10 +172,10 @@ final class SignalSender {
             if (!shardLegs.isEmpty()) {
                 legsByShard.add(shardLegs);
             }
-            unconfirmedLegs.addLast(leg);
-            leg.lastSendMicros = nowMicros;
-            resendSignals(
+            markSent(leg);
+            sendUnconfirmed(
                     leg, leg.resendCount++ % 2 == 0 ? links.selectOwner(leg.getShard()) : links.selectRandomNode());
         }
+        windowsByNodeId.values().forEach(this::sendWaitingLegs);
     }
 }

@@ -38,6 +38,12 @@ public final class TrunkLeg {
     @Nullable
     LegTransfer transfer;
 
+    /** Set from the first unconfirmed signal until that is confirmed or counts as lost. */
+    @Nullable
+    SendWindow window;
+
+    int windowShard;
+
     private final long instanceId;
     private final String legId;
     private final List<String> playbackIds = new ArrayList<>();

@@ -64,6 +64,29 @@ class PhoneSimulatorTest {
                 .isTrue();
     }
 
+    @Test
+    void sendsFloodThroughWindowAndResendsNothingToNodeThatIsOnlyLate() {
+        int legCount = 20_000;
+        for (int number = 1; number <= legCount; number++) {
+            TrunkLeg leg = trunk.registerLeg("c1-" + number, "c1-" + number + "-1");
+            trunk.sendSignal(leg, Signal.newBuilder().setType(Signal.Type.HOLD));
+        }
+
+        for (int confirmedCount = 0; confirmedCount < legCount; confirmedCount += 250) {
+            simulation.runFor(50_000);
+            assertThat(signals.size() - confirmedCount).isLessThanOrEqualTo(4_000);
+            var acks = TrunkMessage.newBuilder();
+            signals.subList(confirmedCount, confirmedCount + 250)
+                    .forEach(signal -> acks.addSignalAcks(
+                            SignalAck.newBuilder().setLegId(signal.getLegId()).setSignalSequence(1)));
+            switchNode.network().send("trunk:simulator", TrunkLinks.CHANNEL, acks.build());
+        }
+        simulation.runFor(50_000);
+
+        assertThat(signals).hasSize(legCount);
+        assertThat(trunk.hasUnconfirmedSignals()).isFalse();
+    }
+
     @ParameterizedTest
     @CsvSource({"0,2", "1,0", "2,1", ",0"})
     void resendsOnlySignalsBeforeRejectedOne(Long rejectedSequence, int expectedCount) {

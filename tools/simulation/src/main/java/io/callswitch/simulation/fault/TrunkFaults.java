@@ -102,10 +102,14 @@ final class TrunkFaults {
         if (instance.machine().isPaused()) {
             retry.run();
         } else if (instance.getTrunk().tryStop()) {
-            // A lost status only turns the stop into a kill.
+            // A lost status turns the stop into a kill, or with a cut into a power loss, which only the restart
+            // reveals.
             cluster.getSimulation().schedule(random.nextLong(DRAIN_RETRY_MICROS), () -> {
-                cluster.addTrace("exit of " + instance);
-                phones.killInstance(instance, /* closesConnections= */ true);
+                if (phones.getInstances().contains(instance)) {
+                    cluster.addTrace("restart of the drained " + instance);
+                    phones.killInstance(instance, /* closesConnections= */ true);
+                    phones.startInstance(instance.machine());
+                }
             });
         } else {
             instance.simulator().handOffPhones(retry);
