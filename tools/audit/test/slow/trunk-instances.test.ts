@@ -151,6 +151,6 @@ test("killing an instance ends only its own legs", async (context) => {
   );
   await waitUntil("the survivor's records", () => {
     const recordedLegIds = new Set(readPhones(survivor!.name).map(({ leg_id }) => leg_id));
-    return liveCalls.every(({ leg_id }) => recordedLegIds.has(leg_id!));
+    return liveCalls.every(({ leg_id }) => recordedLegIds.has(leg_id));
   });
 });

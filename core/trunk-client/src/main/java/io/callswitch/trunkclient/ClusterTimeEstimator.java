@@ -21,6 +21,9 @@ final class ClusterTimeEstimator {
     /** Bounds that are further apart than a long round trip may include a stall. */
     private static final long MAX_PROVEN_ERROR_MICROS = 200_000;
 
+    /** Without an upper bound, a wall clock that is further ahead of every message counts as wrong. */
+    private static final long MAX_STALL_MICROS = 30_000_000;
+
     private final LongSupplier wallOffsetMicros;
     private final Map<String, Samples> samplesByNode = new HashMap<>();
 
@@ -100,11 +103,17 @@ final class ClusterTimeEstimator {
         long maxOffsetMicros = Long.MAX_VALUE;
         long previousMaxOffsetMicros = Long.MAX_VALUE;
 
-        /** A node of release 0.3.0 sends no upper bound. */
+        /** Directives can precede the first upper bound, and a node of release 0.3.0 sends none. */
         long estimateOffsetMicros(long wallOffsetMicros) {
             long lowerMicros = Math.max(offsetMicros, previousOffsetMicros);
             long upperMicros = Math.min(maxOffsetMicros, previousMaxOffsetMicros);
-            return upperMicros == Long.MAX_VALUE || upperMicros - lowerMicros <= MAX_PROVEN_ERROR_MICROS
+            if (upperMicros == Long.MAX_VALUE) {
+                long leadMicros = wallOffsetMicros - lowerMicros;
+                return leadMicros > MAX_PROVEN_ERROR_MICROS && leadMicros <= MAX_STALL_MICROS
+                        ? wallOffsetMicros
+                        : lowerMicros;
+            }
+            return upperMicros - lowerMicros <= MAX_PROVEN_ERROR_MICROS
                     ? lowerMicros
                     : Math.clamp(wallOffsetMicros, lowerMicros, upperMicros);
         }

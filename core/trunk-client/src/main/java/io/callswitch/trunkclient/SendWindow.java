@@ -62,21 +62,26 @@ final class SendWindow {
     /** Returns the next leg that may now be sent, or null. Shards take turns. */
     @Nullable
     TrunkLeg pollWaitingLeg() {
-        for (ShardLegs shard : waitingShards) {
-            if (tryCountSend(shard)) {
-                TrunkLeg leg = shard.waitingLegs.removeFirst();
-                waitingShards.remove(shard);
-                if (!shard.waitingLegs.isEmpty()) {
-                    waitingShards.add(shard);
-                }
-                return leg;
-            }
+        ShardLegs shard = waitingShards.isEmpty()
+                ? null
+                : waitingShards.stream().filter(this::hasCapacity).findFirst().orElse(null);
+        if (shard == null || !tryCountSend(shard)) {
+            return null;
         }
-        return null;
+        TrunkLeg leg = shard.waitingLegs.removeFirst();
+        waitingShards.remove(shard);
+        if (!shard.waitingLegs.isEmpty()) {
+            waitingShards.add(shard);
+        }
+        return leg;
+    }
+
+    private boolean hasCapacity(ShardLegs shard) {
+        return sentLegCount < MAX_SENT_LEG_COUNT || shard.sentLegCount < RESERVED_LEG_COUNT;
     }
 
     private boolean tryCountSend(ShardLegs shard) {
-        if (sentLegCount >= MAX_SENT_LEG_COUNT && shard.sentLegCount >= RESERVED_LEG_COUNT) {
+        if (!hasCapacity(shard)) {
             return false;
         }
         sentLegCount++;

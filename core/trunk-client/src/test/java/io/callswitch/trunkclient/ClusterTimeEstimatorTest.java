@@ -22,6 +22,15 @@ class ClusterTimeEstimatorTest {
         assertThat(estimator.toClusterMicros(0)).isEqualTo(expectedMicros);
     }
 
+    @ParameterizedTest
+    @CsvSource({"8000000,8000000", "5100000,5000000", "99000000,5000000", "0,5000000"})
+    void usesWallClockWithoutUpperBoundOnlyIfStallCanExplainItsLead(long wallMicros, long expectedMicros) {
+        wallOffsetMicros = wallMicros;
+        recordRounds(1, 5_000_000);
+
+        assertThat(estimator.toClusterMicros(0)).isEqualTo(expectedMicros);
+    }
+
     @Test
     void ignoresMinorityOfWrongNodes() {
         recordRounds(1, 9000, 5000, 100);

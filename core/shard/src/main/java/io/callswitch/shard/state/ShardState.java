@@ -69,7 +69,7 @@ public final class ShardState {
                 .map(encoded -> Decision.readDecision(WireReader.wrapContent(encoded)))
                 .forEach(decision -> state.decisions.put(decision.transaction(), decision));
         snapshot.getReleasesList().forEach(state.releases::restoreRelease);
-        snapshot.getTrunkProgressList().forEach(state.trunkProgress::putRecord);
+        snapshot.getTrunkProgressList().forEach(state.trunkProgress::restoreRecord);
         snapshot.getEstimatesList().forEach(state.estimates::restoreEstimate);
         state.oldestRecordMicros = 0;
         state.expireRecords();

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 /** The progress of each trunk's latest processes, from which the end of a lost leg is estimated. */
 public final class TrunkProgressTable {
     private static final int MAX_RECORDS_PER_TRUNK = 2 * Trunks.MAX_INSTANCE_COUNT;
+    private static final int MAX_FORMAT_3_RECORDS_PER_TRUNK = 4;
 
     /** Least recently updated first. */
     private final Map<String, List<TrunkProgress>> recordsByTrunk = new TreeMap<>();
@@ -38,6 +39,13 @@ public final class TrunkProgressTable {
         return null;
     }
 
+    /** Adds a result of {@link #listRecords}, and evicts none. */
+    public void restoreRecord(TrunkProgress progress) {
+        recordsByTrunk
+                .computeIfAbsent(progress.getTrunk(), _ -> new ArrayList<>())
+                .add(progress);
+    }
+
     public void putRecord(TrunkProgress progress) {
         List<TrunkProgress> records = recordsByTrunk.computeIfAbsent(progress.getTrunk(), _ -> new ArrayList<>());
         TrunkProgress previous = findPrevious(progress);
@@ -45,7 +53,8 @@ public final class TrunkProgressTable {
             records.remove(records.lastIndexOf(previous));
         }
         records.add(progress);
-        if (records.size() > MAX_RECORDS_PER_TRUNK) {
+        if (records.size()
+                > (progress.getAllowsManyInstances() ? MAX_RECORDS_PER_TRUNK : MAX_FORMAT_3_RECORDS_PER_TRUNK)) {
             records.removeFirst();
         }
     }

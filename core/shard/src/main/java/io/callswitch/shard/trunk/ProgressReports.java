@@ -105,7 +105,8 @@ final class ProgressReports {
         instance.roundTripMicros = timeMicros - request.getTimeMicros() - report.getRequestAgeMicros();
         TrunkProgress.Builder builder = createProgress(trunk, instance, report, timeMicros, clockOffsetMicros);
         if (formats.canWriteFormat4()) {
-            builder.setInstanceName(instance.getStatus().getName())
+            builder.setAllowsManyInstances(true)
+                    .setInstanceName(instance.getStatus().getName())
                     .setAdoptionTimeoutMicros(instance.getStatus().getAdoptionTimeoutMicros());
         }
         TrunkProgress progress = builder.build();

@@ -82,8 +82,12 @@ record TrunkReceiver(
         trunk.recordMessage(instance, getNowMicros());
         instance.recordDirectMessage();
         if (message.hasHeartbeat()) {
+            // The bound precedes the directives that the heartbeat causes.
+            links.obtainMessage(instance, 0)
+                    .setMaxStartMicros(replication.getClusterTimeMicros()
+                            - message.getStatus().getUptimeMicros());
             handleHeartbeat(trunk, instance, message.getStatus());
-            answerHeartbeat(trunk, instance, message.getStatus());
+            answerHeartbeat(trunk, instance);
         }
         message.getProgressReportsList()
                 .forEach(report -> reports.handleReport(trunk, instance, report, /* direct= */ true));
@@ -192,9 +196,8 @@ record TrunkReceiver(
         }
     }
 
-    private void answerHeartbeat(Trunk trunk, Instance instance, InstanceStatus status) {
+    private void answerHeartbeat(Trunk trunk, Instance instance) {
         TrunkMessage.Builder answer = links.obtainMessage(instance, 0).setOwnership(owners.getOwnership());
-        answer.setMaxStartMicros(replication.getClusterTimeMicros() - status.getUptimeMicros());
         List<ClusterNode> nodes = cluster.getNodes();
         if (!nodes.equals(instance.announcedNodes)) {
             instance.announcedNodes = List.copyOf(nodes);

@@ -33,14 +33,14 @@ final class CheckedPhones implements TrunkClient.Listener {
     private final String trunkName;
     private final Checker checker;
     private final TrunkInstances instances;
-    private final Map<String, Runnable> directiveCallbacks = new HashMap<>();
+    private final Map<String, Callback> directiveCallbacks = new HashMap<>();
 
     /** The gathers that have started, but have not reached their phones. A key before that would not count. */
     private final Map<String, String> pendingGatherIdsByLegId = new HashMap<>();
 
     private final List<String> wronglyLostLegIds = new ArrayList<>();
     private final Set<String> unusedLegIds = new HashSet<>();
-    private final Map<String, Runnable> confirmationCallbacks = new HashMap<>();
+    private final Map<String, Callback> confirmationCallbacks = new HashMap<>();
 
     CheckedPhones(TrunkRuntime runtime, String trunkName, String site, Checker checker) {
         this.trunkName = trunkName;
@@ -86,12 +86,12 @@ final class CheckedPhones implements TrunkClient.Listener {
                 : Objects.requireNonNull(trunk.getLeg(legId)).getDirective();
     }
 
-    void runAfterNextDirective(String legId, Runnable callback) {
-        directiveCallbacks.put(legId, callback);
+    void runAfterNextDirective(String legId, Variables session, Runnable callback) {
+        directiveCallbacks.put(legId, new Callback(session, callback));
     }
 
     /** Sends a signal for which {@link #hasDirectiveFor} is true. */
-    void sendSignal(Signal.Builder builder, Runnable onConfirmed) {
+    void sendSignal(Signal.Builder builder, Variables session, Runnable onConfirmed) {
         TrunkClient trunk = Objects.requireNonNull(instances.findClient(builder.getLegId()));
         // The trunk flushes at the end of the cycle, so the checker still learns of the signal first.
         Signal signal = trunk.sendSignal(Objects.requireNonNull(trunk.getLeg(builder.getLegId())), builder);
@@ -102,29 +102,34 @@ final class CheckedPhones implements TrunkClient.Listener {
                 signal.getOccurredAtMicros(),
                 signal.getDigit(),
                 signal.getAppliedVersion());
-        confirmationCallbacks.put(signal.getLegId(), onConfirmed);
+        confirmationCallbacks.put(signal.getLegId(), new Callback(session, onConfirmed));
+    }
+
+    /** Returns whether a leg of {@code session} was lost with a killed instance, which may release its others. */
+    boolean hasLostLeg(Variables session) {
+        return instances.hasKilled() && session.streamLegIds().anyMatch(instances::isLost);
     }
 
     int getPendingCount() {
-        return (int) Stream.concat(confirmationCallbacks.keySet().stream(), directiveCallbacks.keySet().stream())
-                .filter(legId -> !instances.isAbandoned(legId))
+        return (int) Stream.concat(confirmationCallbacks.values().stream(), directiveCallbacks.values().stream())
+                .filter(callback -> !hasLostLeg(callback.session()))
                 .count();
     }
 
     /** Returns the number of signals that the kill of an instance has left unconfirmed, and that may have no event. */
     long getLostSignalCount() {
-        return confirmationCallbacks.keySet().stream()
-                .filter(instances::isAbandoned)
+        return confirmationCallbacks.values().stream()
+                .filter(callback -> hasLostLeg(callback.session()))
                 .count();
     }
 
     /** Returns a description of each leg that the switch has failed, although its instance runs. */
     Stream<String> streamFailures() {
         return Stream.concat(
-                directiveCallbacks.keySet().stream()
-                        .filter(legId -> !instances.isAbandoned(legId))
-                        .map(legId ->
-                                "signal of leg " + legId + ": the leg is released, or its directive never arrived"),
+                directiveCallbacks.entrySet().stream()
+                        .filter(waiting -> !hasLostLeg(waiting.getValue().session()))
+                        .map(waiting -> "signal of leg " + waiting.getKey()
+                                + ": the leg is released, or its directive never arrived"),
                 wronglyLostLegIds.stream().map(legId -> "leg " + legId + " was ended as lost, but its instance runs"));
     }
 
@@ -160,16 +165,18 @@ final class CheckedPhones implements TrunkClient.Listener {
     private void resumeSteps(TrunkLeg leg) {
         pendingGatherIdsByLegId.remove(
                 leg.getLegId(), Objects.requireNonNull(leg.getDirective()).getGatherId());
-        Runnable callback = directiveCallbacks.remove(leg.getLegId());
+        Callback callback = directiveCallbacks.remove(leg.getLegId());
         if (callback != null) {
-            callback.run();
+            callback.task().run();
         }
     }
 
     @Override
     public void onSignalConfirmed(Signal signal) {
         checker.recordSignalConfirmation(signal.getLegId(), signal.getSignalSequence());
-        Objects.requireNonNull(confirmationCallbacks.remove(signal.getLegId())).run();
+        Objects.requireNonNull(confirmationCallbacks.remove(signal.getLegId()))
+                .task()
+                .run();
     }
 
     @Override
@@ -183,4 +190,6 @@ final class CheckedPhones implements TrunkClient.Listener {
                 phone.playbackIds(),
                 unusedLegIds.remove(phone.legId())));
     }
+
+    private record Callback(Variables session, Runnable task) {}
 }

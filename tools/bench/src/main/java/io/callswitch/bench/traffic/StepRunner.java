@@ -96,7 +96,7 @@ record StepRunner(
                 finishStep();
             } else if (callId == null && commands.getCallAttempts() > 0 && failure.getStatus() == 429) {
                 handleRefusal(step, failure);
-            } else if (failure.getStatus() == 409 && variables.streamLegIds().anyMatch(phones.getInstances()::isLost)) {
+            } else if (failure.getStatus() == 409 && phones.hasLostLeg(variables)) {
                 statistics
                         .selectByTime(clock, scheduledMicros)
                         .recordLostCommand(step.getType().equals("attended_transfer"));
@@ -166,10 +166,12 @@ record StepRunner(
         private void sendSignal(Signal.Builder signal) {
             if (phones.hasDirectiveFor(signal)) {
                 phones.sendSignal(
-                        signal.setUserData(startAction(false, ActionTagCodec.NO_ENTRY_NODE)), this::finishStep);
+                        signal.setUserData(startAction(false, ActionTagCodec.NO_ENTRY_NODE)),
+                        variables,
+                        this::finishStep);
                 return;
             }
-            phones.runAfterNextDirective(signal.getLegId(), () -> {
+            phones.runAfterNextDirective(signal.getLegId(), variables, () -> {
                 scheduledMicros = clock.getMicros();
                 sendSignal(signal);
             });

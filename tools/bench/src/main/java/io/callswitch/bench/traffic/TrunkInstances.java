@@ -88,17 +88,14 @@ final class TrunkInstances {
         return null;
     }
 
-    /** Returns whether a killed instance had the leg, or was to get it. */
-    boolean isLost(String legId) {
-        return hasKilled
-                && Stream.concat(instances.stream().map(Instance::client), stoppedClients.stream())
-                        .noneMatch(client -> client.knowsLeg(legId));
+    boolean hasKilled() {
+        return hasKilled;
     }
 
-    /** Returns whether the leg is lost, or may have been released as the peer of a lost one. */
-    boolean isAbandoned(String legId) {
-        return hasKilled
-                && instances.stream().allMatch(instance -> instance.client().getLeg(legId) == null);
+    /** Returns whether no instance but a killed one has had the leg. */
+    boolean isLost(String legId) {
+        return Stream.concat(instances.stream().map(Instance::client), stoppedClients.stream())
+                .noneMatch(client -> client.knowsLeg(legId));
     }
 
     Stream<TrunkLeg> streamLegs() {

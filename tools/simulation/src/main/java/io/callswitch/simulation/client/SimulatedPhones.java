@@ -30,6 +30,7 @@ public final class SimulatedPhones {
     private final List<String> endedLegIds = new ArrayList<>();
     private int machineCount;
     private boolean hasLostRecords;
+    private boolean mayHaveSilentInstance;
 
     /** One process. */
     public record Instance(SimulatedMachine machine, PhoneSimulator simulator) {
@@ -70,9 +71,17 @@ public final class SimulatedPhones {
         return restartable;
     }
 
+    /** Records a fault that can make an instance unreachable. The checker allows for that only if there is another. */
+    public void recordInstanceFault() {
+        mayHaveSilentInstance = true;
+        if (machineCount > 1) {
+            cluster.getChecker().recordInstanceFaults();
+        }
+    }
+
     /** Starts an instance on a new machine, in a random site. */
     public Instance addInstance() {
-        if (machineCount == 1) {
+        if (mayHaveSilentInstance) {
             cluster.getChecker().recordInstanceFaults();
         }
         String peerId = Trunks.toPeerId(Trunks.SIMULATOR);

@@ -18,6 +18,7 @@ import java.util.random.RandomGenerator;
 public final class FaultInjector {
     private final SimulatedCluster cluster;
     private final ClientNetwork clientNetwork;
+    private final SimulatedPhones phones;
     private final RandomGenerator random;
     private final ActiveFaults active;
     private final NetworkFaults network;
@@ -30,6 +31,7 @@ public final class FaultInjector {
     public FaultInjector(SimulatedCluster cluster, ClientNetwork clientNetwork, SimulatedPhones phones) {
         this.cluster = cluster;
         this.clientNetwork = clientNetwork;
+        this.phones = phones;
         this.random = cluster.getRandom();
         this.active = new ActiveFaults(cluster);
         this.network = new NetworkFaults(cluster, active);
@@ -140,6 +142,9 @@ public final class FaultInjector {
     }
 
     private void injectFault(FaultType type, SimulatedNode node) {
+        if (type.canSilenceInstance()) {
+            phones.recordInstanceFault();
+        }
         switch (type) {
             case DEGRADED_LINKS -> network.degradeAllLinks();
             case ISOLATION -> network.isolateMachine();

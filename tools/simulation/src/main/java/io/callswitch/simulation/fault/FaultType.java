@@ -46,4 +46,12 @@ public enum FaultType {
     public static List<FaultType> getSiteTypes() {
         return List.of(SITE_KILL, SITE_PARTITION, SITE_ONE_WAY_CUT, SITE_FLAPPING, SITE_LOW_BANDWIDTH);
     }
+
+    /** Returns whether an instance of the trunk can become unreachable. */
+    boolean canSilenceInstance() {
+        return switch (this) {
+            case TRUNK_RESTART, TRUNK_CUT, TRUNK_PAUSE, ISOLATION, PARTITION, ONE_WAY_CUT -> true;
+            default -> getSiteTypes().contains(this);
+        };
+    }
 }

@@ -48,7 +48,7 @@ public final class Watermarks {
         this.node = node;
         this.manualRetries = manualRetries;
         this.generation = generation;
-        state.getTrunkProgress().listRecords().forEach(table::putRecord);
+        state.getTrunkProgress().listRecords().forEach(table::restoreRecord);
         unsavedLegacyRecords = state.estimateLegacyProgress();
         unsavedLegacyRecords.forEach(table::putRecord);
         node.trunks().listProgress().forEach(this::recordProgress);
