@@ -37,6 +37,9 @@ public final class PhoneSimulator {
     /** The name of the timer of a hangup. Any other timer has the id of its playback. */
     private static final String HANGUP_TIMER = "hangup";
 
+    /** An instance learns of a new one only from the answers to its heartbeats. Steps are counted, so a pause of its own is not. */
+    private static final long MAX_STEPS_WITHOUT_RECEIVER = 3_000_000 / TrunkClient.DRAIN_INTERVAL_MICROS;
+
     /** The monotonic deadlines of each phone's timers, by name. */
     private final Map<String, Map<String, Long>> timersByLegId = new HashMap<>();
 
@@ -93,12 +96,18 @@ public final class PhoneSimulator {
         return trunk;
     }
 
-    /** Drains this instance and hands its phones to the others. {@code onDone} runs once it has stopped, or no other takes phones. */
+    /** Drains this instance and hands its phones to the others. {@code onDone} runs once it has stopped, or no other has taken phones for 3 s. */
     public void handOffPhones(Runnable onDone) {
-        if (trunk.drainLegs(this::handOffPhone) || !trunk.canHandOff()) {
+        continueHandoff(onDone, /* stepsWithoutReceiver= */ 0);
+    }
+
+    private void continueHandoff(Runnable onDone, int stepsWithoutReceiver) {
+        if (trunk.drainLegs(this::handOffPhone) || stepsWithoutReceiver == MAX_STEPS_WITHOUT_RECEIVER) {
             onDone.run();
         } else {
-            scheduler.schedule(TrunkClient.DRAIN_INTERVAL_MICROS, () -> handOffPhones(onDone));
+            scheduler.schedule(
+                    TrunkClient.DRAIN_INTERVAL_MICROS,
+                    () -> continueHandoff(onDone, trunk.canHandOff() ? 0 : stepsWithoutReceiver + 1));
         }
     }
 

@@ -89,6 +89,21 @@ public class InstanceScenariosTest {
     }
 
     @Test
+    void handsPhonesToInstanceThatHasJustStarted() {
+        originateCalls(10, "100");
+        Instance second = phones.addInstance();
+
+        first.simulator()
+                .handOffPhones(() -> scenario.simulation.schedule(
+                        SECOND_MICROS / 10, () -> phones.killInstance(first, /* closesConnections= */ true)));
+        runSeconds(10);
+
+        assertThat(phones.getInstances()).containsExactly(second);
+        assertThat(second.getTrunk().getLegs()).hasSize(10);
+        assertThat(scenario.getEvents(EventType.LEG_HANGUP)).isEmpty();
+    }
+
+    @Test
     void endsOnlyLegsOfKilledInstanceWithinFiveSecondsAndWarns() {
         addInstance();
         originateCalls(20, "100");
