@@ -30,6 +30,7 @@ the code of its time; [the manual](../README.md#documentation) describes today's
 [bills-under-faults](decisions/bills-under-faults.md),
 [delayed-digits-and-holds](decisions/delayed-digits-and-holds.md),
 [trunk-clocks](decisions/trunk-clocks.md),
+[trunk-instances](decisions/trunk-instances.md),
 [signal-order](decisions/signal-order.md),
 [cluster-time](decisions/cluster-time.md),
 [clock-steps](decisions/clock-steps.md)
