@@ -10,5 +10,4 @@ Sites, shard loops, rounds that follow the load and the one delivery path had ru
 4. Does `outsourcer` run at all, with 70,000 streams and 3,000 applications?
 5. With syncs off the sequencers' core threads, how much of the tail is due to slow relays?
 6. Do `site-loss` and `backlog` hold their limits there? Does admission at each owner accept ten times the peak on noisy hosts?
-8. What is the highest rate under 200 ms, and which part of `outsourcer` holds? Does a wider tree of relays shorten the feed's stage?
 7. Is one connection's throughput the limit of an unfiltered stream at 250,000 events/s? Do 16 gateways with four delivery threads carry `outsourcer`?

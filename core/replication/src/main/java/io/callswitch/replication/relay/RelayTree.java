@@ -29,12 +29,6 @@ final class RelayTree implements Relaying.Router {
     /** Voters serve no consumers at the rates at which this applies, and it halves the depth of the tree. */
     private static final int MIN_VOTER_FAN_OUT = 2;
 
-    /** A follower receives no publications, and a busy gateway relays late, so a follower may use this much of {@code maxBytesPerWindow}. */
-    private static final int FOLLOWER_RATE_PERCENT = 175;
-
-    /** That larger rate raises a follower's fan-out only this far, so that routes seldom change. */
-    private static final int MAX_RAISED_FAN_OUT = 4;
-
     /** A voter that was behind relays again only after keeping up for this long. */
     private static final int VOTER_RECOVERY_TICKS = 20;
 
@@ -186,19 +180,16 @@ final class RelayTree implements Relaying.Router {
     }
 
     private void assignRelays() {
-        long peakWindowBytes = Math.max(1, Collections.max(recentWindowBytes));
-        long copyCount = maxBytesPerWindow / peakWindowBytes;
+        long copyCount = maxBytesPerWindow / Math.max(1, Collections.max(recentWindowBytes));
         int fanOut = Integer.highestOneBit(Math.clamp(copyCount, 1, Integer.MAX_VALUE));
         int voterFanOut = Math.max(MIN_VOTER_FAN_OUT, fanOut);
-        int followerFanOut = Math.max(voterFanOut, (int)
-                Math.min(MAX_RAISED_FAN_OUT, maxBytesPerWindow / 100 * FOLLOWER_RATE_PERCENT / peakWindowBytes));
         var leader = new Source(null, voterFanOut);
         List<Source> sources = new ArrayList<>(List.of(leader));
         for (Replicator voter : voters) {
             if (voter.canRelay()) {
                 leader.freeCount--;
                 if (!recoveryTicksByVoter.containsKey(voter)) {
-                    sources.add(new Source(voter, followerFanOut));
+                    sources.add(new Source(voter, voterFanOut));
                 }
             }
         }
