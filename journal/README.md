@@ -11,6 +11,7 @@ the code of its time; [the manual](../README.md#documentation) describes today's
 [latency-breakdown](decisions/latency-breakdown.md),
 [distance-from-the-floor](decisions/distance-from-the-floor.md),
 [scale](decisions/scale.md),
+[separate-machines](decisions/separate-machines.md),
 [ablations](decisions/ablations.md),
 [peer-tuning](decisions/peer-tuning.md),
 [faults-on-separate-machines](decisions/faults-on-separate-machines.md),
@@ -85,6 +86,7 @@ the code of its time; [the manual](../README.md#documentation) describes today's
 [feed-stage](decisions/feed-stage.md),
 [feed-storage](decisions/feed-storage.md),
 [feed-throughput](decisions/feed-throughput.md),
+[many-subscriptions](decisions/many-subscriptions.md),
 [direct-merge](decisions/direct-merge.md),
 [event-store](decisions/event-store.md),
 [query-indexes](decisions/query-indexes.md),
