@@ -165,10 +165,13 @@ class AdmissionTest {
     void refusesNoLightSenderWhoseCommandsWaitedThroughPause() {
         String floodedId = cluster.createCallIn(0).getCallId();
         String otherId = cluster.createCallIn(0).getCallId();
+        runFlows(1, createUpdates("crm", otherId, 100));
+        delayLinks(60_000);
+        runFlows(1, createUpdates("crm", otherId, 100));
         Flow crm = createUpdates("crm", otherId, 1000);
         createUpdates("flood", floodedId, 200_000).sendRequests();
         crm.sendRequests();
-        cluster.runFor(2000);
+        cluster.runFor(62_000);
 
         // A pause of all nodes deposes no owner.
         TestCluster.NODE_IDS.forEach(id -> cluster.getMachine(id).pause());
@@ -178,6 +181,26 @@ class AdmissionTest {
 
         assertThat(cluster.getCounter("call_requests_shed")).isPositive();
         assertThat(crm.latencyMicros.getCount()).isEqualTo(10);
+    }
+
+    @Test
+    void runsBurstInOrderAcrossPauseOfUncongestedOwner() {
+        var healthy = new TestCluster();
+        String callId = healthy.createCallIn(0).getCallId();
+        List<Response<CommandResult>> responses = Stream.generate(
+                        () -> healthy.sendCommand(callId, healthy.createUpdate()))
+                .limit(1200)
+                .toList();
+        healthy.runFor(2000);
+
+        TestCluster.NODE_IDS.forEach(id -> healthy.getMachine(id).pause());
+        healthy.runFor(450_000);
+        TestCluster.NODE_IDS.forEach(id -> healthy.getMachine(id).resume());
+
+        assertThat(responses.stream()
+                        .map(response -> response.awaitValue().getSequence())
+                        .toList())
+                .isSorted();
     }
 
     @Test

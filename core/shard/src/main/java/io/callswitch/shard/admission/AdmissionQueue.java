@@ -170,12 +170,14 @@ final class AdmissionQueue {
         }
     }
 
-    /** Ends an interval of {@code seconds}, and refuses the attempts that have timed out. */
-    void endInterval(double seconds, long nowMicros) {
+    /** Ends an interval of {@code seconds}, and refuses the attempts that have timed out if {@code mayRefuse}. */
+    void endInterval(double seconds, boolean mayRefuse, long nowMicros) {
         limit.endInterval(seconds, !isEmpty() || isOverloaded(nowMicros));
         // If the loop has stalled, an attempt has timed out without a chance to run.
         runAttempts(nowMicros);
-        waitingShares.forEach(share -> refuseExpiredAttempts(share, nowMicros));
+        if (mayRefuse) {
+            waitingShares.forEach(share -> refuseExpiredAttempts(share, nowMicros));
+        }
         waitingShares.removeIf(share -> share.waiters.isEmpty());
         shareIntervalSeconds += seconds;
         if (shareIntervalSeconds >= SHARE_INTERVAL_SECONDS) {

@@ -169,7 +169,14 @@ public final class LoopAdmission {
         updateMicros = nowMicros;
         updateDelay(nowMicros, elapsedMicros);
         updateRates(nowMicros);
-        queues.forEach(queue -> queue.endInterval(elapsedMicros / 1e6, nowMicros));
+        // A refusal lets later pipelined commands overtake, so a burst that only waits for its limit to rise gets none.
+        boolean congested = delayMicros > node.getOwnTargetMicros()
+                || node.getRelativeFeedDelay() > 1
+                || actions.isOverloaded(nowMicros);
+        double seconds = elapsedMicros / 1e6;
+        actions.endInterval(seconds, congested, nowMicros);
+        conferences.endInterval(seconds, /* mayRefuse= */ true, nowMicros);
+        calls.endInterval(seconds, /* mayRefuse= */ true, nowMicros);
     }
 
     /** Any thread may call this, and the two counters' methods. */
