@@ -53,6 +53,7 @@ the code of its time; [the manual](../README.md#documentation) describes today's
 [request-routing](decisions/request-routing.md),
 [owner-routing](decisions/owner-routing.md),
 [routing-creations](decisions/routing-creations.md),
+[admission-at-owners](decisions/admission-at-owners.md),
 [admission](decisions/admission.md),
 [overload](decisions/overload.md),
 [node-budgets](decisions/node-budgets.md)

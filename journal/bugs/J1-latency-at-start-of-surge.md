@@ -12,3 +12,4 @@
   That case is the expected failure `AdmissionTest.keepsLatencyAtTheStartOfSurgeOnBusyCluster`.
 - **Cost:** Such a surge can be refused in part at a delay of 40 ms, although it might fit at 100 ms.
 - **Test:** `AdmissionTest.keepsLatencyAtTheStartOfSurge`. `admitsFivefoldRiseThatFitsDespitePauses` guards against early refusals.
+- **Since:** The admission and the queueing model above are deleted, with their tests. [Admission at each owner](../decisions/admission-at-owners.md) has what remains of this bug on real processes.

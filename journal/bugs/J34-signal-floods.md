@@ -5,3 +5,4 @@
   Over HTTP, the quota on an application's request rate bounds signals and malformed requests. A trunk's own connection has no such quota.
 - **Open:** No fix was built. It would have to delay the flooding trunk's signals instead of refusing them, and a delayed signal also delays the commands that wait for it.
 - **Test:** The expected failure `AdmissionTest.keepsLatencyDuringFloodOfSignals`
+- **Since:** The admission and the queueing model above are deleted, with their tests. [Admission at each owner](../decisions/admission-at-owners.md) has what remains of this bug on real processes.

@@ -7,3 +7,4 @@
 - **Conclusion:** It appeared only on machines without spare CPU. [Admission](J1-latency-at-start-of-surge.md) refuses the usual rate of calls only after seconds of severe delay,
   so that a failover refuses nothing. The queueing model therefore exceeds 200 ms when the capacity falls just below the load. That this caused the real runs is not established, and no fix was tried.
 - **Test:** The expected failure `AdmissionTest.keepsLatencyAtTheStartOfCapacityLoss`
+- **Since:** The admission and the queueing model above are deleted, with their tests. [Admission at each owner](../decisions/admission-at-owners.md) has what remains of this bug on real processes.

@@ -1,5 +1,7 @@
 # Admission under overload
 
+[Admission at each owner](admission-at-owners.md) has replaced this design.
+
 **Problem.** The [earlier rule](overload.md#refusing-by-queueing-delay) refused any command once an owner's replies had been late for
 1.5 s. Live calls suffered as much as new ones, and a flood through one node got another application's commands refused elsewhere.
 
