@@ -19,7 +19,7 @@ class FallbackRulesTest extends TimelineFixture {
     void requiresTimeoutAndSilentApplication(String steps, boolean valid) {
         addEvent("leg.answered {'leg_id':'f','data':{}}");
         addCommand("set_fallback", "fallback.set", "1", "'fallback':{'after_ms':5000}");
-        for (String step : steps.split(" ")) {
+        for (String step : steps.split(" ", -1)) {
             String second = step.substring(1);
             switch (step.charAt(0)) {
                 case 's' -> addEvent("fallback.started {'time':@" + second + ",'data':{}}");

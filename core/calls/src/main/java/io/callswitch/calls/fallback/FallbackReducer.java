@@ -12,7 +12,7 @@ import io.callswitch.protocol.wire.WireMessage;
 public final class FallbackReducer {
     private FallbackReducer() {}
 
-    /** @param call the state before {@code event} */
+    /** Adds what {@code event} changes in the fallback of {@code call}, which is the state before it. */
     public static void applyEvent(WireCall call, WireMessage event, EventType type, CallPatch changes) {
         long timeMicros = event.getLong(Event.TIME_MICROS_FIELD_NUMBER);
         boolean fromApplication = event.hasField(Event.REQUEST_ID_FIELD_NUMBER);
