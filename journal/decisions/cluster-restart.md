@@ -45,3 +45,22 @@ The changes were not timed one by one. With the first, third and fifth, and an e
 
 Committing the initial 2 GiB heap delays `main` by 0.65 s, but growing it during the replay costs more. The cache shortened the whole by over a second in that one sample.
 It is not shipped, because each JDK and build needs a training run of about 20 s, which would delay a first `up`. With ZGC, JDK 25 stores no heap objects in it, so lambdas are still linked at each start.
+
+### The final code is slower than that
+
+Three crashes in one run on 32 cores, with the prefetch, the strict order of the replay and the new admission, in seconds:
+
+| Crash | Listening | Median; last shard owned | Signals and routed commands caught up | Commands recovered |
+| --- | --- | --- | --- | --- |
+| 1 | 2.9 | 4.4; 6.0 | 6.7 | 11.0 |
+| 2 | 3.0 | 5.8; 8.6 | 8.9 | 14.5 |
+| 3 | 2.9 | 5.0; 6.3 | 7.1 | 10.0 |
+
+The required 6 s are missed, and these are worse than the 7.0 s above and the 8.2 s before any change. The causes are not separated:
+
+- The last 3 to 5.6 s belong to commands that the SDK sent to no known owner, which include new calls. Before the new admission, they ended with the rest. A new process has no baseline rate, and refuses a command after 400 ms.
+- The last shard is owned later than with the first order of the replay. The first owners' backlog probably takes the loops from the shards that still replay.
+- The prefetch gained nothing: opening the log still takes 0.6-0.8 s.
+
+A node that has run at the peak for 16 minutes was not measured. One with 15 minutes of short calls at 1,300 a second held 242 MB of snapshots and 609 MB of log.
+It restarted with no violation, but on a machine at a load average of 190, so its 39 s until the last shard and 95 s until the last command are no measurement.

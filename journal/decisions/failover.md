@@ -33,6 +33,35 @@ also holds half of the shards of a site that has just flapped. A site's partitio
 
 Two smaller changes were not measured alone. The feed's leader does not count distant publishers in its wait. A saturated feed leader is compared with its neighbors' core threads, and no longer with their delivery threads.
 
+## Results
+
+Stalls of `node-failure` in ms, one run each. The first two columns used shorter faults. The last two shared a machine with other runs, and also have the new admission.
+
+| Fault | Before, with a fifth of the CPU withheld | Changes 1-3, 5 and 6, on 32 quiet cores | All, on 14 cores | All, on 18 cores | Required |
+| --- | --- | --- | --- | --- | --- |
+| Kill a switch node | 590 | 350 | 553 | 324 | 250 |
+| Pause it | 741 | 516 | 573 | 578 | 600 |
+| Isolate it | 647 | 512 | **1,483** | **1,483** | 600 |
+| Kill the feed's leader | 301 | 188 | 281 | 245 | 250 |
+| Pause it | 2,073 | 758 | 623 | 631 | 600 |
+| Isolate it | 868 | 983 | 545 | 510 | 600 |
+
+Change 4 cut the time from the first to the last reconnect of an isolated gateway's streams from 540 to 130 ms. A restarted switch node's return stalled for 116 ms instead of 362.
+[The manual](../../docs/operators/performance.md#three-regions) has the run of `site-loss`: a flapping site's p99 fell from 651 to 236 ms, and a partition's stall from 2.2 to 1.4 s.
+
+What stands in the way:
+
+| Miss | Evidence |
+| --- | --- |
+| A switch node's kill | On quiet cores, sockets close after 36 ms, leaders are elected after 85 and own their shards after 166. The waiting actions need 180 ms more. In the simulation no action waits for a timer, so this is probably cold code. |
+| Its isolation | The slow commands were scheduled 800 ms after the fault, when most shards had owners again. Their number is that of the new calls, and 1,483 ms fits admission's wait of 400 ms and one retry after 1 s. No refusal was traced. The elections also came late, after 590 ms. |
+| The feed leader's pause | The SDK leaves after 365 ms, its streams start after about 530, and catching up takes the rest. |
+| Central's flapping, 3.0 s | Its elections took 1.0-1.5 s. The likely cause is that the east's flapping had just raised the timeouts, since heartbeats that a healed link delivers late count as jitter. |
+| The east's return from a kill, 2.9 s | Not traced. The other sites' returns took 0.6 and 0.9 s. |
+
+Switch nodes of a flapping site were judged degraded during its later cuts, which keeps work from them for 15 s.
+A feed leader with a tenth of its CPU gave a p99 of 140 ms, with no election. Its handoffs were not recorded.
+
 ### Why not under 300 ms
 
 | Obstacle | Size |
