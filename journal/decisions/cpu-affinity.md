@@ -7,6 +7,10 @@ threads had a p99 of about 2 ms beside a median of 0.2. The gateways also had 1,
 woke it, which then ran on for a millisecond or two. The likely reason is that a halted virtual CPU counts as preempted, and so not as idle; that was not confirmed. It also explains the gateways' slow syncs,
 which [an earlier entry](round-stalls.md) could not.
 
+**Result.** The automatic placement removes nine tenths of the preemptions. **The script's p99 of 8.4 ms below did not reproduce with it.** [Three whole runs](profile-of-one-machine.md#at-25000-eventss) had a median of 5.3-6.0 ms and
+a p99 of 13.0-15.7, against 6.5 and 14.7 for 0.3.0. An earlier run, on a host that withheld two cores, had 5.4 and 13.8, with no loop waiting for a CPU. Those runs had other machines and later code, and measured from 35 s
+after the start, while the compilers still ran; which of these matters is not known. `threads.pin_event_loops` was not compared with itself in alternating runs.
+
 ## Options
 
 A script changed the threads' masks every 4 s within one run, on 32-core virtual machines. A cell is the median of the seconds' p50 / p99 in ms; only cells of one column compare. In run B, the host withheld
