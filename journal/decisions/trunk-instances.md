@@ -37,7 +37,19 @@ ownership message that changes nothing no longer scans the backlog. The share of
 
 ## Measurements
 
-`tools/audit/test/slow/trunk-instances.test.ts`, with 300 calls and no other workload, on a heavily loaded machine, in one run: a rolling restart of two processes left 494 of 494 bills
+Each is one run at `4761c2ca`, on a quiet machine with 32 cores.
+
+| Run | Result |
+| --- | --- |
+| `trunk-instances.test.ts` with 10,000 calls on simulator processes, while `shift-change` ran on the same cluster | Two processes handed off 5,015 and 7,679 legs in 1.5 and 2.0 s. All 10,451 bills were exact and equal to the phones' records. The longest talk of 30 s took 30.47 s, since a timer stops during its handoff. |
+| The same, with SIGKILL | The hangups of exactly that process's 5,000 legs had arrived after 3.96 s. |
+| `trunk-failure`: 40,232 live calls and 25,136 events/s, with the instances inside the generator | No violation and no failed action. The stall was 133 ms at the duplicate, and 344 ms in the restart, which took 13.4 s for two instances of each trunk. A pause and a cut of 5 s stalled for 5.3 and 6.1 s. |
+| The same, with a kill of half of the legs | The nodes had ended them after 4.93 s, which leaves little margin to 5 s. 3.5 s of that is the wait for relays. 8,121 estimates were final. |
+
+The limit `stall_ms` includes the whole run even with `fault`, so that workload's two stall limits were reported as missed, at 6,054 ms.
+
+Two earlier runs were on a busy machine. In `tools/audit/test/slow/trunk-instances.test.ts` with 300 calls, a rolling restart of two processes left 494 of 494 bills
 exact and equal to the phones' records. The hangups of a killed process's 150 legs had arrived after 3.8 s.
 
-`trunk-failure` at scale 0.08, with all processes on three contended cores and a generator that was 372 ms late, had no violation, and ended the lost legs after 7.7 s.
+`trunk-failure` at scale 0.08, with all processes on three contended cores and a generator that was 372 ms late, had no violation, and ended the lost legs after 7.7 s. It failed
+all the same, because the generator then counted the steps of the lost legs' peers as failures.
