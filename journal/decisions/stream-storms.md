@@ -43,6 +43,20 @@ None was measured alone.
 | Balancing starts at 30% above the mean, not at 10% | At 250,000 events/s, 30-50 healthy streams moved every 15 s, and each move delayed its stream by 1-5 s. | |
 | Half of the cores take connections, not a quarter | Two threads with 8,400 streams were saturated at 110,000 events/s, with a third of the machine idle. | |
 
+## Result
+
+On 32 virtual cores, with no violation, and no disconnect in the last three:
+
+| Run | The storm, ms | Live p99, ms | The outage, ms | Cores that the host withheld, on average |
+| --- | --- | --- | --- | --- |
+| `backlog`, before the shared scan | 5,006 | 69 | 3,194 | 0.3; this run had 1,979 timed-out attempts |
+| `backlog`, seed 1 | 2,660 | 178 | **5,252** | 2.6 |
+| `backlog`, seed 2 | 2,672 | 120 | **8,052** | 3.2 |
+| Only the storm | 2,046 | 91 | | 1.9 |
+
+The storm is about twice as fast, and the live p99 is higher. The outage now misses its limit. Publication from the shards was its bottleneck before, and admission, recovery and the feed
+all changed between these runs, as did the host. It was not traced.
+
 ## A starved gateway that is the only URL
 
 2,900 streams, a pause of the gateway, and then 40% of the time on five shared cores of a busy machine. One run each:
