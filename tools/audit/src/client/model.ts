@@ -46,6 +46,7 @@ export interface CallEvent extends CallLabels {
   other_queue?: string;
   leg_id?: string;
   request_id?: string;
+  application?: string;
   signal_sequence?: number;
   data: {
     sources?: (CallLabels & { last_sequence: number })[];

@@ -40,6 +40,7 @@ export function registerCommandTests(api: Application): void {
     }
     const journal = await api.waitForJournal(call_id, "call.ended");
     assert.equal(journal.filter((event) => event.request_id).length, cases.length + 1);
+    assert.ok(journal.every((event) => Boolean(event.application) === Boolean(event.request_id)));
     assert.deepEqual(getTypes(journal.filter((event) => event.data.reason === "hangup")).sort(), [
       "call.dequeued",
       "call.ended",

@@ -1,5 +1,5 @@
 EventFields:
-  description: (`call_id`, `sequence`) identifies an event. Only a command's result event has `request_id`.
+  description: (`call_id`, `sequence`) identifies an event. Only a command's result event has `request_id` and `application`.
   type: object
   required: [offset, call_id, sequence, epoch, owner, time, interaction_id, agent_ids]
   properties:
@@ -15,6 +15,7 @@ EventFields:
     queue: {$ref: '#/components/schemas/Name'}
     other_queue: {$ref: '#/components/schemas/Name'}
     request_id: {$ref: '#/components/schemas/Name'}
+    application: {$ref: '#/components/schemas/Name'}
     signal_sequence: {$ref: '#/components/schemas/Sequence'}
 EventData:
   description: '`occurred_at` is a signal''s own time. `user_data` comes from the command or signal.'

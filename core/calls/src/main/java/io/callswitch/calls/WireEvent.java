@@ -14,7 +14,7 @@ import java.util.Objects;
 
 /** An encoded {@link Event}. */
 public final class WireEvent extends WireMessage {
-    public static final int LAST_FIELD = Event.FALLBACK_FIELD_NUMBER;
+    public static final int LAST_FIELD = Event.APPLICATION_FIELD_NUMBER;
 
     private final EventType type;
     private final String legId;

@@ -7,6 +7,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import io.callswitch.calls.fallback.Fallbacks;
 import io.callswitch.calls.json.CallJson;
 import io.callswitch.calls.json.CommandJson;
+import io.callswitch.calls.json.CommandSender;
 import io.callswitch.calls.json.EventJson;
 import io.callswitch.calls.json.RequestObject;
 import io.callswitch.calls.json.SignalJson;
@@ -45,6 +46,7 @@ final class InMemorySwitch implements CallContext {
     final Map<String, Long> watermarkMicrosByLegId = new HashMap<>();
     final List<Estimate> estimates = new ArrayList<>();
     final LiveCalls liveCalls = new LiveCalls();
+    CommandSender sender = CommandSender.ANONYMOUS;
     boolean expectsLateSignals;
     boolean writesFormat4 = true;
     boolean hasUnconfirmedTrunk;
@@ -99,7 +101,7 @@ final class InMemorySwitch implements CallContext {
 
     /** Returns the new call's id. */
     String createCall(String body) {
-        Command command = CommandJson.parseCreation(parseBody(body), "r" + ++requestCount);
+        Command command = CommandJson.parseCreation(parseBody(body), "r" + ++requestCount, sender);
         Transition transition = CallEngine.createCall(command, this);
         commitTransition(transition);
         return transition.result().getCallId();
@@ -107,7 +109,7 @@ final class InMemorySwitch implements CallContext {
 
     /** Returns the response. */
     JsonNode sendCommand(String callId, String body) {
-        Command command = CommandJson.parseCommand(parseBody(body), "r" + ++requestCount);
+        Command command = CommandJson.parseCommand(parseBody(body), "r" + ++requestCount, sender);
         Transition transition = Commands.isJoin(command)
                 ? CallEngine.joinCalls(getCall(callId), getCall(command.getOtherCallId()), 0, command, this)
                 : CallEngine.executeCommand(getCall(callId), command, this);

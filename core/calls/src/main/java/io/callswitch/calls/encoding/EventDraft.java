@@ -18,6 +18,7 @@ public final class EventDraft {
     private final EventType type;
     private String legId = "";
     private String requestId = "";
+    private String application = "";
     private String userData = "";
     private String queue = "";
     private String sourceCallId = "";
@@ -54,6 +55,7 @@ public final class EventDraft {
 
     public EventDraft setCommand(Command command) {
         requestId = command.getRequestId();
+        application = command.getApplication();
         userData = command.getUserData();
         isFallback = command.getIsFallback();
         return this;
@@ -174,6 +176,9 @@ public final class EventDraft {
         output.writeBoolean(Event.IS_FALLBACK_FIELD_NUMBER, isFallback);
         if (fallback != null) {
             output.writeMessage(Event.FALLBACK_FIELD_NUMBER, fallback);
+        }
+        if (!application.isEmpty() && context.canWriteFormat4()) {
+            output.writeString(Event.APPLICATION_FIELD_NUMBER, application);
         }
         return new WireEvent(output.wrapMessage(output.endContent(start), WireEvent.LAST_FIELD), type, legId);
     }

@@ -25,13 +25,17 @@ import tools.jackson.databind.JsonNode;
 public final class CommandJson {
     private CommandJson() {}
 
+    public static Command parseCreation(RequestObject body, @Nullable String idempotencyKey) {
+        return parseCreation(body, idempotencyKey, CommandSender.ANONYMOUS);
+    }
+
     /**
      * Parses the body of {@code POST /v1/calls}.
      *
      * @param idempotencyKey the {@code Idempotency-Key} header, which may replace {@code request_id}
      */
-    public static Command parseCreation(RequestObject body, @Nullable String idempotencyKey) {
-        Command command = parseAnyCommand(body, idempotencyKey);
+    public static Command parseCreation(RequestObject body, @Nullable String idempotencyKey, CommandSender sender) {
+        Command command = parseAnyCommand(body, idempotencyKey, sender);
         if (!Commands.isCreation(command)) {
             throw createInvalidRequest(
                     "type must be originate or incoming. Send other commands to /v1/calls/{call_id}/commands.");
@@ -39,9 +43,13 @@ public final class CommandJson {
         return command;
     }
 
-    /** Parses the body of {@code POST /v1/calls/{call_id}/commands}. */
     public static Command parseCommand(RequestObject body, @Nullable String idempotencyKey) {
-        Command command = parseAnyCommand(body, idempotencyKey);
+        return parseCommand(body, idempotencyKey, CommandSender.ANONYMOUS);
+    }
+
+    /** Parses the body of {@code POST /v1/calls/{call_id}/commands}. */
+    public static Command parseCommand(RequestObject body, @Nullable String idempotencyKey, CommandSender sender) {
+        Command command = parseAnyCommand(body, idempotencyKey, sender);
         if (Commands.isCreation(command)) {
             throw createInvalidRequest("The types originate and incoming create a call. Send them to /v1/calls.");
         }
@@ -65,11 +73,12 @@ public final class CommandJson {
         });
     }
 
-    private static Command parseAnyCommand(RequestObject body, @Nullable String idempotencyKey) {
+    private static Command parseAnyCommand(RequestObject body, @Nullable String idempotencyKey, CommandSender sender) {
         var fields = new FieldReader(body);
         Command.Builder command = Command.newBuilder()
                 .setType(fields.requireEnum("type", EnumNames.COMMAND_TYPES))
-                .setRequestId(readRequestId(fields, idempotencyKey));
+                .setRequestId(readRequestId(fields, idempotencyKey))
+                .setApplication(sender.application());
         return completeCommand(body, fields, command);
     }
 

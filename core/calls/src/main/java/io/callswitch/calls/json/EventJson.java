@@ -51,6 +51,7 @@ public final class EventJson {
         output.writeOptionalString("queue", event, Event.QUEUE_FIELD_NUMBER);
         output.writeOptionalString("other_queue", event, Event.OTHER_QUEUE_FIELD_NUMBER);
         output.writeOptionalString("request_id", event, Event.REQUEST_ID_FIELD_NUMBER);
+        output.writeOptionalString("application", event, Event.APPLICATION_FIELD_NUMBER);
         if (event.getLong(Event.SIGNAL_SEQUENCE_FIELD_NUMBER) != 0) {
             output.writeNumber("signal_sequence", event.getLong(Event.SIGNAL_SEQUENCE_FIELD_NUMBER));
         }

@@ -20,6 +20,7 @@ class CommandCodecTest {
                         .clearRequestId()
                         .clearOriginalFingerprint()
                         .clearTrunkInstanceId()
+                        .clearApplication()
                         .build()
                         .toByteString());
     }

@@ -164,6 +164,11 @@ public final class Event {
         return getHeader().requestId;
     }
 
+    /** Returns the application that sent the command, if this is its result event and was saved by release 0.4.0 or later. */
+    public @Nullable String getApplication() {
+        return getHeader().application;
+    }
+
     /** Returns the number of the signal that maps to this event, or 0. */
     public long getSignalSequence() {
         return getHeader().signalSequence;

@@ -27,6 +27,9 @@ final class EventHeader {
     @Nullable
     String requestId;
 
+    @Nullable
+    String application;
+
     long signalSequence;
 
     EventHeader(byte[] json) {
@@ -45,6 +48,7 @@ final class EventHeader {
                     case "agent_ids" -> agentIds = readStrings(parser);
                     case "queue" -> queue = parser.getString();
                     case "request_id" -> requestId = parser.getString();
+                    case "application" -> application = parser.getString();
                     case "signal_sequence" -> signalSequence = parser.getLongValue();
                     default -> parser.skipChildren();
                 }

@@ -1,5 +1,6 @@
 package io.callswitch.server.auth;
 
+import io.callswitch.calls.json.CommandSender;
 import io.callswitch.protocol.ErrorCode;
 import io.callswitch.protocol.ProblemException;
 import io.callswitch.protocol.proto.Scope;
@@ -22,6 +23,10 @@ public record Principal(
     /** Returns false for a token with the {@code admin} scope, which could issue itself more applications anyway. */
     public boolean hasQuota() {
         return !scopes.contains(Scope.ADMIN);
+    }
+
+    public CommandSender toCommandSender() {
+        return new CommandSender(application);
     }
 
     public void requireAnyScope(List<Scope> acceptedScopes) {

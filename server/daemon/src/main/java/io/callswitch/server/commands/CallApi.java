@@ -46,7 +46,7 @@ record CallApi(
         if (refusal != null) {
             return () -> reply.accept(new Result.Failure<>(refusal));
         }
-        Command command = CommandJson.parseCreation(body, idempotencyKey);
+        Command command = CommandJson.parseCreation(body, idempotencyKey, principal.toCommandSender());
         Consumer<Result<CommandResult>> renderer =
                 createTimedRenderer(principal, throttle.getCalls(), command, startMicros, reply);
         ShardRequest request = ShardRequest.ofCreation(principal.application(), command);
@@ -67,7 +67,7 @@ record CallApi(
         if (refusal != null) {
             return () -> reply.accept(new Result.Failure<>(refusal));
         }
-        Command command = CommandJson.parseCommand(body, idempotencyKey);
+        Command command = CommandJson.parseCommand(body, idempotencyKey, principal.toCommandSender());
         Consumer<Result<CommandResult>> renderer =
                 createTimedRenderer(principal, throttle.getCommands(), command, startMicros, reply);
         ShardRequest request = ShardRequest.ofCommand(principal.application(), callId, command);
