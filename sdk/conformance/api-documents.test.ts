@@ -390,6 +390,16 @@ test("a command may name a trunk only between its addition and its removal", asy
   await originate(404);
 });
 
+test("a tenant is created, read, changed and deleted", async () => {
+  const parameters = { tenant_id: "acme" };
+  await http.sendRequest("getTenant", { parameters, expectedStatus: 404 });
+  await http.sendRequest("putTenant", { parameters, body: { max_calls: 0, max_calls_per_second: 5 } });
+  await http.sendRequest("putTenant", { parameters, body: { max_calls: 10 } });
+  assert.deepEqual(await http.sendRequest("getTenant", { parameters }), { id: "acme", max_calls: 10 });
+  await http.sendRequest("deleteTenant", { parameters });
+  assert.deepEqual(await http.sendRequest("listTenants"), { tenants: [{ id: "default" }] });
+});
+
 test("each operation requires the documented scopes", async () => {
   for (const scope of ["events", "commands", "trunk", "metrics"]) {
     const body = { application: "crm", scopes: [scope] };

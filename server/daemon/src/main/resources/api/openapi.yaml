@@ -12,7 +12,7 @@ tags:
   - {name: calls, description: Commands and signals. Any node forwards them to the call's owner.}
   - {name: events, description: Events with no stored cursor.}
   - {name: subscriptions, description: Events with a cursor that the cluster stores.}
-  - {name: administration, description: "Nodes, settings and tokens."}
+  - {name: administration, description: "Nodes, settings, tenants and tokens."}
   - {name: node, description: One node's health and API descriptions.}
 paths:
   /v1/calls:
@@ -580,6 +580,8 @@ paths:
       summary: Let commands name a trunk that has not connected yet
       tags: [administration]
       security: [{token: [admin]}]
+      requestBody:
+        content: {application/json: {schema: {$ref: '#/components/schemas/TrunkDefinition'}}}
       responses:
         '200':
           description: The trunk is in the list.
@@ -595,6 +597,56 @@ paths:
         '200':
           description: The trunk is removed.
           content: {application/json: {schema: {$ref: '#/components/schemas/TrunkChange'}}}
+        default: {$ref: '#/components/responses/Problem'}
+  /v1/tenants:
+    get:
+      operationId: listTenants
+      summary: List tenants
+      tags: [administration]
+      security: [{token: []}]
+      responses:
+        '200':
+          description: Every tenant for the scope `admin` or `metrics`, and otherwise those that the token reaches.
+          content: {application/json: {schema: {$ref: '#/components/schemas/TenantList'}}}
+        default: {$ref: '#/components/responses/Problem'}
+  /v1/tenants/{tenant_id}:
+    parameters:
+      - {name: tenant_id, in: path, required: true, schema: {$ref: '#/components/schemas/TenantId'}}
+    get:
+      operationId: getTenant
+      summary: Read a tenant's limits
+      tags: [administration]
+      security: [{token: []}]
+      responses:
+        '200':
+          description: The tenant, if `GET /v1/tenants` lists it for this token.
+          content: {application/json: {schema: {$ref: '#/components/schemas/Tenant'}}}
+        default: {$ref: '#/components/responses/Problem'}
+    put:
+      operationId: putTenant
+      summary: Create a tenant, or replace all of its limits
+      tags: [administration]
+      security: [{token: [admin]}]
+      parameters:
+        - $ref: '#/components/parameters/expected_version'
+      requestBody:
+        content: {application/json: {schema: {$ref: '#/components/schemas/TenantLimits'}}}
+      responses:
+        '200':
+          description: The tenant is saved.
+          content: {application/json: {schema: {$ref: '#/components/schemas/Tenant'}}}
+        default: {$ref: '#/components/responses/Problem'}
+    delete:
+      operationId: deleteTenant
+      summary: Delete a tenant that has no token and no trunk
+      tags: [administration]
+      security: [{token: [admin]}]
+      parameters:
+        - $ref: '#/components/parameters/expected_version'
+      responses:
+        '200':
+          description: The tenant is deleted.
+          content: {application/json: {schema: {$ref: '#/components/schemas/TenantDeletion'}}}
         default: {$ref: '#/components/responses/Problem'}
   /v1/tokens:
     get:

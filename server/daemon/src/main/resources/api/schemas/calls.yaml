@@ -100,6 +100,7 @@ Call:
         sequence: {$ref: '#/components/schemas/Count'}
         epoch: {$ref: '#/components/schemas/Count'}
         owner: {type: string}
+        tenant: {type: string, description: Absent for the tenant `default`.}
         interaction_id: {$ref: '#/components/schemas/Name'}
         agent_ids: {$ref: '#/components/schemas/Names'}
         closed_at: {$ref: '#/components/schemas/Time'}

@@ -131,6 +131,7 @@ TrunkStatus:
   required: [name, status, lost_leg_count, adopted_leg_count, instances]
   properties:
     name: {type: string}
+    tenant: {type: string, description: 'The tenant whose calls may use the trunk, or `*` for all.'}
     status:
       description: '`partial` has an active and an unreachable instance. `draining` and `offline` have no active one.'
       type: string
@@ -149,12 +150,48 @@ TrunkChange:
   properties:
     name: {type: string}
     result: {type: string, enum: [added, removed]}
+TrunkDefinition:
+  type: object
+  properties:
+    tenant:
+      description: The tenant whose calls may use the trunk, or `*` for all. By default it is unchanged, and `default` for a new trunk.
+      type: string
+TenantId: {type: string, pattern: '^[a-z0-9][a-z0-9_-]{0,31}$'}
+TenantLimits:
+  description: Each limit holds for the whole cluster. An absent one does not apply.
+  type: object
+  properties:
+    max_calls: {type: integer, minimum: 0, maximum: 1000000000000, description: Live calls.}
+    max_calls_per_second: {type: integer, minimum: 0, maximum: 1000000000000, description: New calls.}
+    max_event_bytes_per_second: {type: integer, minimum: 0, maximum: 1000000000000}
+Tenant:
+  allOf:
+    - $ref: '#/components/schemas/TenantLimits'
+    - type: object
+      required: [id]
+      properties:
+        id: {$ref: '#/components/schemas/TenantId'}
+TenantList:
+  type: object
+  required: [tenants]
+  properties:
+    tenants: {type: array, items: {$ref: '#/components/schemas/Tenant'}}
+TenantDeletion:
+  type: object
+  required: [id, result]
+  properties:
+    id: {$ref: '#/components/schemas/TenantId'}
+    result: {type: string, const: deleted}
 TokenDefinition:
   type: object
   required: [application, scopes]
   properties:
     application: {type: string, pattern: '^[A-Za-z0-9_.-]{1,64}$'}
     scopes: {$ref: '#/components/schemas/Scopes'}
+    tenant:
+      description: The tenant whose calls the token reaches, or `*` for all. Only `default` and `*` can have the scopes `admin` and `metrics`.
+      type: string
+      default: default
 Token:
   allOf:
     - $ref: '#/components/schemas/TokenDefinition'
@@ -198,7 +235,7 @@ OwnedShards:
   required: [node_id, application, shard_count, owned_shards, degraded]
   properties:
     application:
-      description: The application of the request's token.
+      description: The name with which the token's request ids are hashed. That is its application, after `TENANT/` unless its tenant is `default`.
       type: string
     shard_count:
       description: The number of shards, or 0 if the node has yet to learn it.

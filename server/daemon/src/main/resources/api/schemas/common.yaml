@@ -33,7 +33,7 @@ Problem:
 ErrorCode:
   type: string
   enum: [invalid_request, unauthorized, forbidden, not_found, call_not_found, subscription_not_found, partition_not_found,
-    node_not_found, trunk_not_found, method_not_allowed, request_timeout, invalid_state, call_ended, call_superseded,
+    node_not_found, trunk_not_found, tenant_not_found, method_not_allowed, request_timeout, invalid_state, call_ended, call_superseded,
     cursor_conflict, consumer_superseded, subscription_conflict, request_expired, cursor_expired,
     request_too_large, request_id_conflict, overloaded, call_offline, unavailable, outcome_unknown]
 Outcome:

@@ -9,6 +9,7 @@ EventFields:
     epoch: {$ref: '#/components/schemas/Count'}
     owner: {type: string}
     time: {$ref: '#/components/schemas/Time'}
+    tenant: {type: string, description: Absent for the tenant `default`.}
     interaction_id: {$ref: '#/components/schemas/Name'}
     leg_id: {$ref: '#/components/schemas/Name'}
     agent_ids: {$ref: '#/components/schemas/Names'}

@@ -109,6 +109,8 @@ public final class BackupSource {
                         .getGeneration())
                 .setShardCount(controller.getShardCount())
                 .addAllTokens(controller.getState().getTokensList())
+                .addAllTenants(controller.getState().getTenantsList())
+                .addAllTrunks(controller.getState().getTrunksList())
                 .addAllSettings(controller.encodeSettings())
                 .setFloorLineage(floorLineage)
                 .setLiveCallsOffset(liveCalls.offset());

@@ -95,10 +95,11 @@ public final class RestoredCluster {
         List<TokenRecord> tokens = Stream.concat(state.getTokensList().stream(), addedTokens.stream())
                 .toList();
         return new ControllerGenesis(
-                nodes,
-                state.getShardCount(),
-                tokens,
-                ControllerGenesis.overrideSettings(state.getSettingsList(), settingOverrides));
+                        nodes,
+                        state.getShardCount(),
+                        tokens,
+                        ControllerGenesis.overrideSettings(state.getSettingsList(), settingOverrides))
+                .withTenants(state.getTenantsList(), state.getTrunksList());
     }
 
     public ByteString encodeFeedSnapshot() {

@@ -33,9 +33,9 @@ public final class CallEngine {
     private CallEngine() {}
 
     /** Runs a command for which {@link Commands#isCreation} holds. */
-    public static Transition createCall(Command command, CallContext context) {
+    public static Transition createCall(String tenant, Command command, CallContext context) {
         var transition = new TransitionBuilder(context);
-        LegCommands.createCall(transition, command);
+        LegCommands.createCall(transition, tenant, command);
         return transition.build();
     }
 
@@ -237,6 +237,7 @@ public final class CallEngine {
                 .setReason(Reason.DATA_LOSS)
                 .setCallId(call.getCallId())
                 .setInteractionId(call.getInteractionId())
+                .setTenant(call.getTenant())
                 .setQueue(call.getQueue())
                 .addAllAgentIds(Calls.getAgentIds(call));
         return (live ? event.setCall(call) : event).build();

@@ -1,6 +1,7 @@
 package io.callswitch.calls;
 
 import io.callswitch.protocol.CallIds;
+import io.callswitch.protocol.Tenants;
 import io.callswitch.protocol.proto.CallState;
 import io.callswitch.protocol.proto.Fallback;
 import io.callswitch.protocol.proto.Leg;
@@ -13,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /** An encoded {@link CallState}. */
 public final class WireCall extends WireMessage {
-    public static final int LAST_FIELD = CallState.FALLBACK_DEADLINE_MICROS_FIELD_NUMBER;
+    public static final int LAST_FIELD = CallState.TENANT_FIELD_NUMBER;
 
     /** The result of {@link #getNextDeadlineMicros} for a call with no timer. */
     public static final long NO_DEADLINE = Long.MAX_VALUE;
@@ -46,6 +47,15 @@ public final class WireCall extends WireMessage {
 
     public String getCallId() {
         return getString(CallState.CALL_ID_FIELD_NUMBER);
+    }
+
+    public String getTenant() {
+        return getString(CallState.TENANT_FIELD_NUMBER);
+    }
+
+    /** Like {@link Tenants#canAccess}, with no decoding. */
+    public boolean isVisibleTo(String senderTenant) {
+        return matchesAscii(CallState.TENANT_FIELD_NUMBER, senderTenant) || senderTenant.equals(Tenants.ALL);
     }
 
     public long getSequence() {

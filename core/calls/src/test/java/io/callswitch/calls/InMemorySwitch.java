@@ -14,6 +14,7 @@ import io.callswitch.calls.json.SignalJson;
 import io.callswitch.calls.signal.SignalOrder;
 import io.callswitch.calls.signal.SignalResult;
 import io.callswitch.protocol.CallIds;
+import io.callswitch.protocol.Tenants;
 import io.callswitch.protocol.proto.CallState;
 import io.callswitch.protocol.proto.Command;
 import io.callswitch.protocol.proto.Directive;
@@ -102,7 +103,7 @@ final class InMemorySwitch implements CallContext {
     /** Returns the new call's id. */
     String createCall(String body) {
         Command command = CommandJson.parseCreation(parseBody(body), "r" + ++requestCount, sender);
-        Transition transition = CallEngine.createCall(command, this);
+        Transition transition = CallEngine.createCall(Tenants.DEFAULT, command, this);
         commitTransition(transition);
         return transition.result().getCallId();
     }

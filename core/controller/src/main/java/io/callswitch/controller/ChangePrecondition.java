@@ -55,6 +55,7 @@ public record ChangePrecondition(OptionalLong expectedVersion, BooleanSupplier i
 
     /** Returns whether {@code change} is a client's, and replaces a value. */
     private boolean canUndoLaterChange(ControllerChange change) {
-        return !equals(NONE) && (change.hasTopology() || change.getSettingsCount() > 0);
+        return !equals(NONE)
+                && (change.hasTopology() || change.getSettingsCount() > 0 || change.getPutTenantsCount() > 0);
     }
 }

@@ -148,7 +148,7 @@ final class ChangeSubmitter {
     private void continueMergeableAttempt(Attempt previous, ControllerState state) {
         if (TokenChangeMerger.isApplied(previous.change, state)) {
             previous.results.forEach(_ -> finishOldestRequest(Result.of(state.getVersion())));
-        } else if (!TokenChangeMerger.exceedsLimit(state, previous.change.getAddedTokensCount())) {
+        } else if (TokenChangeMerger.canAddTokens(state, /* otherAddedCount= */ 0, previous.change)) {
             attempt = new Attempt(
                     previous.change.toBuilder()
                             .setBaseVersion(state.getVersion())

@@ -10,6 +10,7 @@ import io.callswitch.protocol.ProblemException;
 import io.callswitch.protocol.Result;
 import io.callswitch.protocol.proto.ClusterNode;
 import io.callswitch.protocol.proto.Scope;
+import io.callswitch.protocol.proto.TenantRecord;
 import io.callswitch.protocol.proto.TokenRecord;
 import io.callswitch.runtime.Environment;
 import io.callswitch.runtime.PeerFormats;
@@ -171,6 +172,24 @@ public final class ClusterAdmin {
         changeState(state -> TrunkRegistry.computeAddition(state, List.of(name)), Completion.IMMEDIATE, callback);
     }
 
+    /** Like {@link #addTrunk}, and lets only the calls of {@code tenant} use the trunk. */
+    public void assignTrunk(String name, String tenant, Consumer<Result<Long>> callback) {
+        collector.collectReports(reports -> changeState(
+                state -> TrunkRegistry.computeAssignment(state, name, tenant, reports.values()),
+                Completion.IMMEDIATE,
+                callback));
+    }
+
+    /** Adds a tenant, or replaces all of its limits. */
+    public void putTenant(TenantRecord tenant, Consumer<Result<Long>> callback) {
+        changeState(state -> TenantRegistry.computePut(state, tenant), Completion.IMMEDIATE, callback);
+    }
+
+    /** Refuses while the tenant has a token or a trunk. */
+    public void removeTenant(String tenant, Consumer<Result<Long>> callback) {
+        changeState(state -> TenantRegistry.computeRemoval(state, tenant), Completion.IMMEDIATE, callback);
+    }
+
     /** A trunk that still runs is added again. */
     public void removeTrunk(String name, Consumer<Result<Long>> callback) {
         changeState(state -> TrunkRegistry.computeRemoval(state, name), Completion.IMMEDIATE, callback);
@@ -180,6 +199,7 @@ public final class ClusterAdmin {
         if (state.getTokensList().contains(token)) {
             return ControllerChange.newBuilder();
         }
+        TenantRegistry.requireTenant(state, token.getTenant());
         if (state.getTokensCount() >= MAX_TOKEN_COUNT) {
             throw new ProblemException(
                     ErrorCode.INVALID_STATE,

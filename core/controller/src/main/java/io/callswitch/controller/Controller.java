@@ -15,6 +15,7 @@ import io.callswitch.protocol.Groups;
 import io.callswitch.protocol.Health;
 import io.callswitch.protocol.Sites;
 import io.callswitch.protocol.proto.ClusterNode;
+import io.callswitch.protocol.proto.TenantRecord;
 import io.callswitch.replication.ReplicatedLog;
 import io.callswitch.replication.Replication;
 import io.callswitch.replication.StateMachine;
@@ -25,6 +26,7 @@ import io.callswitch.runtime.Network;
 import io.callswitch.storage.Storage;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /** One node's part in cluster management: its view of the members, and the work that follows from that view. */
@@ -45,6 +47,7 @@ public final class Controller implements ClusterView {
     private final MemberMonitor monitor;
     private final ActiveFormat activeFormat;
     private final TrunkRegistry trunks;
+    private final TenantRegistry tenants;
     private final ClusterAdmin admin;
     private final TokenLoader tokenLoader;
     private final ClusterRecovery recovery;
@@ -109,6 +112,7 @@ public final class Controller implements ClusterView {
         monitor = new MemberMonitor(replication, replica, submitter, collector, settings, clusterSettings, sites);
         activeFormat = new ActiveFormat(environment.network().getFormats(), replica, submitter, collector);
         trunks = new TrunkRegistry(environment, replica, submitter);
+        tenants = new TenantRegistry(replica);
         admin = new ClusterAdmin(
                 environment, replica, submitter, collector, settings, this::getShardCount, ChangePrecondition.NONE);
     }
@@ -247,6 +251,16 @@ public final class Controller implements ClusterView {
     @Override
     public Set<String> getTrunkNames() {
         return trunks.getNames();
+    }
+
+    @Override
+    public Map<String, String> getTenantsByTrunk() {
+        return trunks.getTenantsByName();
+    }
+
+    @Override
+    public Map<String, TenantRecord> getTenants() {
+        return tenants.getRecordsById();
     }
 
     @Override

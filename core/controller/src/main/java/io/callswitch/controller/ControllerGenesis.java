@@ -4,8 +4,10 @@ import com.google.protobuf.ByteString;
 import io.callswitch.controller.proto.ControllerChange;
 import io.callswitch.controller.proto.ControllerState;
 import io.callswitch.controller.proto.SettingValue;
+import io.callswitch.controller.proto.TrunkRecord;
 import io.callswitch.protocol.ClusterSettings;
 import io.callswitch.protocol.proto.ClusterNode;
+import io.callswitch.protocol.proto.TenantRecord;
 import io.callswitch.protocol.proto.TokenRecord;
 import io.callswitch.storage.Storage;
 import java.util.List;
@@ -35,6 +37,14 @@ public final class ControllerGenesis {
     public ControllerGenesis withActiveFormat(int format) {
         return new ControllerGenesis(
                 firstChange.toBuilder().setActiveFormat(format).build());
+    }
+
+    /** Returns the same state, with {@code tenants} and {@code trunks}. They need format 4. */
+    public ControllerGenesis withTenants(List<TenantRecord> tenants, List<TrunkRecord> trunks) {
+        return new ControllerGenesis(firstChange.toBuilder()
+                .addAllPutTenants(tenants)
+                .addAllAddedTrunks(trunks)
+                .build());
     }
 
     /** Returns {@code storedValues}, with the explicit values of {@code overrides} in place of theirs. */

@@ -40,6 +40,7 @@ final class ControllerReplica {
         result.clearSettings()
                 .addAllSettings(SettingsRegistry.mergeValues(state.getSettingsList(), change.getSettingsList()));
         result.clearTrunks().addAllTrunks(TrunkRegistry.applyChange(state, change));
+        result.clearTenants().addAllTenants(TenantRegistry.applyChange(state, change));
         result.setActiveFormat(Math.max(state.getActiveFormat(), change.getActiveFormat()));
         if (change.hasTopology()) {
             result.setTopology(change.getTopology());

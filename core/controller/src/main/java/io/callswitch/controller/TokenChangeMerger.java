@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * the slower ones time out.
  *
  * <p><b>A merged change needs no current base.</b> It only adds tokens, or revokes ones without the admin scope, so it cannot remove the last admin.
- * The limit on tokens is checked here again.
+ * The limit on tokens and their tenants are checked here again.
  *
  * <p><b>A delayed copy cannot restore a revoked token.</b> A token is added only if it was absent at the change's base version, and no token has
  * disappeared since. The merged change is itself a compare-and-set on the state against which that was checked.
@@ -51,8 +51,11 @@ final class TokenChangeMerger {
                 .equals(ControllerChange.getDefaultInstance());
     }
 
-    static boolean exceedsLimit(ControllerState state, int addedCount) {
-        return state.getTokensCount() + addedCount > ClusterAdmin.MAX_TOKEN_COUNT;
+    /** Returns whether {@code state}, with {@code otherAddedCount} more tokens, can take those of {@code change}. */
+    static boolean canAddTokens(ControllerState state, int otherAddedCount, ControllerChange change) {
+        return state.getTokensCount() + otherAddedCount + change.getAddedTokensCount() <= ClusterAdmin.MAX_TOKEN_COUNT
+                && change.getAddedTokensList().stream()
+                        .allMatch(token -> TenantRegistry.hasTenant(state, token.getTenant()));
     }
 
     /** Returns whether {@code state} has the whole effect of the mergeable {@code change}. */
@@ -86,7 +89,7 @@ final class TokenChangeMerger {
         for (ControllerChange change : changesByNodeId.values()) {
             boolean canAdd = change.getBaseVersion() >= lastRevocationVersion
                     && change.getBaseVersion() <= state.getVersion()
-                    && !exceedsLimit(state, addedTokens.size() + change.getAddedTokensCount());
+                    && canAddTokens(state, addedTokens.size(), change);
             if (change.getAddedTokensCount() == 0 || canAdd) {
                 change.getAddedTokensList().stream()
                         .filter(token -> tokenIds.add(token.getTokenId()))

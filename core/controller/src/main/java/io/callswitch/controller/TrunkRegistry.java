@@ -2,13 +2,18 @@ package io.callswitch.controller;
 
 import io.callswitch.controller.proto.ControllerChange;
 import io.callswitch.controller.proto.ControllerState;
+import io.callswitch.controller.proto.NodeReport;
 import io.callswitch.controller.proto.TrunkRecord;
 import io.callswitch.protocol.ErrorCode;
 import io.callswitch.protocol.ProblemException;
+import io.callswitch.protocol.Tenants;
+import io.callswitch.protocol.Trunks;
 import io.callswitch.protocol.proto.InstanceReport;
 import io.callswitch.protocol.proto.TrunkReport;
 import io.callswitch.runtime.Environment;
+import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
@@ -21,12 +26,16 @@ final class TrunkRegistry {
     private final ControllerReplica replica;
     private final ChangeSubmitter submitter;
     private volatile Set<String> names = Set.of();
+    private volatile Map<String, String> tenantsByName = Map.of();
 
     TrunkRegistry(Environment environment, ControllerReplica replica, ChangeSubmitter submitter) {
         this.environment = environment;
         this.replica = replica;
         this.submitter = submitter;
-        replica.addListener(() -> names = listNames(replica.getState()));
+        replica.addListener(() -> {
+            tenantsByName = mapTenantsByName(replica.getState());
+            names = listNames(replica.getState());
+        });
     }
 
     static List<TrunkRecord> applyChange(ControllerState state, ControllerChange change) {
@@ -37,17 +46,50 @@ final class TrunkRegistry {
         return List.copyOf(recordsByName.values());
     }
 
+    /** A trunk that was removed returns to its tenant. */
     static ControllerChange.Builder computeAddition(ControllerState state, List<String> addedNames) {
+        Set<String> presentNames = listNames(state);
+        Map<String, String> tenants = mapTenantsByName(state);
+        List<TrunkRecord> trunks = addedNames.stream()
+                .filter(name -> !presentNames.contains(name))
+                .map(name -> createRecord(name, tenants.getOrDefault(name, Tenants.DEFAULT)))
+                .toList();
+        trunks.forEach(trunk -> TenantRegistry.requireTenant(state, trunk.getTenant()));
+        return computePut(state, trunks);
+    }
+
+    /** Adds the trunk {@code name} if it is absent, and gives it to {@code tenant}. */
+    static ControllerChange.Builder computeAssignment(
+            ControllerState state, String name, String tenant, Collection<NodeReport> reports) {
+        TenantRegistry.requireTenant(state, tenant);
+        if (name.equals(Trunks.SIMULATOR) && !tenant.equals(Tenants.ALL)) {
+            throw new ProblemException(ErrorCode.INVALID_REQUEST, "all tenants share the trunk " + name);
+        }
+        boolean hasLegs = TrunkStatus.listTrunks(state, reports).stream()
+                .filter(trunk -> trunk.name().equals(name) && !Tenants.canAccess(tenant, trunk.tenant()))
+                .flatMap(trunk -> trunk.instances().stream())
+                .anyMatch(instance -> instance.report().getStatus().getLegCount() > 0);
+        if (hasLegs) {
+            throw new ProblemException(
+                    ErrorCode.INVALID_STATE, "trunk " + name + " has legs; change its tenant once they have ended");
+        }
+        return computePut(state, List.of(createRecord(name, tenant)));
+    }
+
+    private static ControllerChange.Builder computePut(ControllerState state, List<TrunkRecord> trunks) {
         if (state.getActiveFormat() < 4) {
             throw new ProblemException(
                     ErrorCode.INVALID_STATE, "the list of trunks needs format 4; finish the upgrade first");
         }
-        Set<String> presentNames = listNames(state);
-        var change = ControllerChange.newBuilder();
-        addedNames.stream()
-                .filter(name -> !presentNames.contains(name))
-                .forEach(name -> change.addAddedTrunks(TrunkRecord.newBuilder().setName(name)));
-        if (presentNames.size() + change.getAddedTrunksCount() > MAX_TRUNK_COUNT) {
+        var change = ControllerChange.newBuilder().addAllAddedTrunks(trunks);
+        int excessCount = applyChange(state, change.build()).size() - MAX_TRUNK_COUNT;
+        // At the limit, the records of removed trunks are deleted.
+        state.getTrunksList().stream()
+                .filter(trunk -> trunk.getRemoved()
+                        && trunks.stream().noneMatch(added -> added.getName().equals(trunk.getName())))
+                .limit(Math.max(0, excessCount))
+                .forEach(trunk -> change.addRemovedTrunkNames(trunk.getName()));
+        if (excessCount > change.getRemovedTrunkNamesCount()) {
             throw new ProblemException(
                     ErrorCode.INVALID_STATE,
                     "the cluster has its limit of " + MAX_TRUNK_COUNT + " trunks; remove one first");
@@ -59,7 +101,16 @@ final class TrunkRegistry {
         if (!listNames(state).contains(name)) {
             throw new ProblemException(ErrorCode.TRUNK_NOT_FOUND, "the cluster has no trunk " + name);
         }
-        return ControllerChange.newBuilder().addRemovedTrunkNames(name);
+        String tenant = mapTenantsByName(state).getOrDefault(name, Tenants.DEFAULT);
+        return tenant.equals(Tenants.DEFAULT)
+                ? ControllerChange.newBuilder().addRemovedTrunkNames(name)
+                : ControllerChange.newBuilder()
+                        .addAddedTrunks(createRecord(name, tenant).toBuilder().setRemoved(true));
+    }
+
+    /** Any thread may call this. */
+    Map<String, String> getTenantsByName() {
+        return tenantsByName;
     }
 
     /** Any thread may call this. */
@@ -74,6 +125,8 @@ final class TrunkRegistry {
         }
         List<String> newNames = activity.listTrunks().stream()
                 .filter(trunk -> !names.contains(trunk.getName())
+                        && TenantRegistry.hasTenant(
+                                replica.getState(), Trunks.getTenant(trunk.getName(), tenantsByName))
                         && trunk.getInstancesList().stream().anyMatch(InstanceReport::getLinked))
                 .map(TrunkReport::getName)
                 .limit(MAX_TRUNK_COUNT - (long) names.size())
@@ -84,6 +137,18 @@ final class TrunkRegistry {
     }
 
     private static Set<String> listNames(ControllerState state) {
-        return state.getTrunksList().stream().map(TrunkRecord::getName).collect(Collectors.toUnmodifiableSet());
+        return state.getTrunksList().stream()
+                .filter(trunk -> !trunk.getRemoved())
+                .map(TrunkRecord::getName)
+                .collect(Collectors.toUnmodifiableSet());
+    }
+
+    static Map<String, String> mapTenantsByName(ControllerState state) {
+        return state.getTrunksList().stream()
+                .collect(Collectors.toUnmodifiableMap(TrunkRecord::getName, TrunkRecord::getTenant));
+    }
+
+    private static TrunkRecord createRecord(String name, String tenant) {
+        return TrunkRecord.newBuilder().setName(name).setTenant(tenant).build();
     }
 }

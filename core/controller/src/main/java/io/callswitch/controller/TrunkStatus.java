@@ -3,6 +3,7 @@ package io.callswitch.controller;
 import io.callswitch.controller.proto.ControllerState;
 import io.callswitch.controller.proto.NodeReport;
 import io.callswitch.protocol.InstanceKey;
+import io.callswitch.protocol.Trunks;
 import io.callswitch.protocol.proto.InstanceReport;
 import io.callswitch.protocol.proto.TrunkReport;
 import java.util.ArrayList;
@@ -16,7 +17,12 @@ import java.util.stream.Stream;
 
 /** One trunk, as the switch nodes together see it. The counts are those since each node's start. */
 public record TrunkStatus(
-        String name, List<Instance> instances, long lostLegCount, long adoptedLegCount, boolean hasRecentLoss) {
+        String name,
+        String tenant,
+        List<Instance> instances,
+        long lostLegCount,
+        long adoptedLegCount,
+        boolean hasRecentLoss) {
     /**
      * One process.
      *
@@ -38,7 +44,10 @@ public record TrunkStatus(
     /** Returns the trunks that were added, and any other that has an instance. */
     static List<TrunkStatus> listTrunks(ControllerState state, Collection<NodeReport> reports) {
         Map<String, List<TrunkReport>> reportsByName = new TreeMap<>();
-        state.getTrunksList().forEach(trunk -> reportsByName.put(trunk.getName(), new ArrayList<>()));
+        state.getTrunksList().stream()
+                .filter(trunk -> !trunk.getRemoved())
+                .forEach(trunk -> reportsByName.put(trunk.getName(), new ArrayList<>()));
+        Map<String, String> tenantsByName = TrunkRegistry.mapTenantsByName(state);
         reports.stream()
                 .flatMap(report -> report.getTrunksList().stream())
                 .filter(trunk -> reportsByName.containsKey(trunk.getName())
@@ -47,11 +56,12 @@ public record TrunkStatus(
                         .computeIfAbsent(trunk.getName(), _ -> new ArrayList<>())
                         .add(trunk));
         return reportsByName.entrySet().stream()
-                .map(entry -> mergeReports(entry.getKey(), entry.getValue()))
+                .map(entry ->
+                        mergeReports(entry.getKey(), Trunks.getTenant(entry.getKey(), tenantsByName), entry.getValue()))
                 .toList();
     }
 
-    private static TrunkStatus mergeReports(String name, List<TrunkReport> reports) {
+    private static TrunkStatus mergeReports(String name, String tenant, List<TrunkReport> reports) {
         List<Instance> instances = reports.stream()
                 .flatMap(report -> report.getInstancesList().stream())
                 .collect(Collectors.groupingBy(InstanceReport::getInstanceId, TreeMap::new, Collectors.toList()))
@@ -69,6 +79,7 @@ public record TrunkStatus(
                 .toList();
         return new TrunkStatus(
                 name,
+                tenant,
                 instances,
                 reports.stream().mapToLong(TrunkReport::getLostLegCount).sum(),
                 reports.stream().mapToLong(TrunkReport::getAdoptedLegCount).sum(),

@@ -1,7 +1,9 @@
 package io.callswitch.protocol;
 
 import io.callswitch.protocol.proto.ClusterNode;
+import io.callswitch.protocol.proto.TenantRecord;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /** What one node knows of the controller's state. It stays available while the controller is down. */
@@ -25,6 +27,19 @@ public interface ClusterView {
     /** Returns the trunks that were added or have connected. Any thread may call this. */
     default Set<String> getTrunkNames() {
         return Set.of();
+    }
+
+    /** Returns the tenant of each of {@link #getTrunkNames}, and of each removed trunk of a tenant. Any thread may call this. */
+    default Map<String, String> getTenantsByTrunk() {
+        return Map.of();
+    }
+
+    /**
+     * Returns the tenants by id. It is empty if none was ever configured, and otherwise has {@link Tenants#DEFAULT} too. The result
+     * is the same object until one of them changes. Any thread may call this.
+     */
+    default Map<String, TenantRecord> getTenants() {
+        return Map.of();
     }
 
     /** Returns the members, lowest node id first. Empty until a node with an empty disk has caught up. */

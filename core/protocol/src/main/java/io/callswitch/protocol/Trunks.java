@@ -1,5 +1,7 @@
 package io.callswitch.protocol;
 
+import java.util.Map;
+
 /** Trunk names and their peer ids on the network. */
 public final class Trunks {
     /** The default trunk. */
@@ -31,6 +33,13 @@ public final class Trunks {
     public static final int MAX_INSTANCE_COUNT = 64;
 
     private Trunks() {}
+
+    /** Returns the tenant whose calls may use the trunk, or {@link Tenants#ALL}. */
+    public static String getTenant(String trunkName, Map<String, String> tenantsByTrunk) {
+        return trunkName.equals(SIMULATOR) || trunkName.equals(MANUAL)
+                ? Tenants.ALL
+                : tenantsByTrunk.getOrDefault(trunkName, Tenants.DEFAULT);
+    }
 
     public static String toPeerId(String trunkName) {
         return PEER_ID_PREFIX + trunkName;

@@ -5,6 +5,7 @@ import io.callswitch.protocol.ClusterView;
 import io.callswitch.protocol.ErrorCode;
 import io.callswitch.protocol.Problem;
 import io.callswitch.protocol.Result;
+import io.callswitch.protocol.Tenants;
 import io.callswitch.protocol.proto.Command;
 import io.callswitch.protocol.proto.CommandResult;
 import io.callswitch.protocol.proto.Signal;
@@ -14,6 +15,7 @@ import io.callswitch.runtime.Environment;
 import io.callswitch.runtime.PeerFormats;
 import io.callswitch.shard.admission.NodeLoad;
 import io.callswitch.shard.proto.CallRead;
+import io.callswitch.shard.routing.Failures;
 import io.callswitch.shard.routing.LocalShards;
 import io.callswitch.shard.routing.Reply;
 import io.callswitch.shard.routing.RequestChannel;
@@ -88,25 +90,33 @@ public final class CallRequests {
     public void sendSignal(String application, Signal signal, Consumer<Result<SignalAck>> callback) {
         submitRequest(
                 RequestIds.computeApplicationKey(application),
-                ShardRequest.ofSignal(signal, ""),
+                ShardRequest.ofPostedSignal(application, signal),
                 _ -> SignalAck.newBuilder()
                         .setLegId(signal.getLegId())
                         .setSignalSequence(signal.getSignalSequence())
                         .build(),
-                callback);
+                // The signal may have been forwarded to a call of another tenant, whose id the error must not name.
+                result -> callback.accept(
+                        result instanceof Result.Failure<SignalAck>(Problem problem)
+                                        && problem.code() == ErrorCode.CALL_NOT_FOUND
+                                ? new Result.Failure<>(Failures.createNotFound(signal.getCallId()))
+                                : result));
     }
 
     /** Reads the call or conference {@code targetId}. The read is linearizable unless its result is offline. */
     public void readCall(String application, String targetId, Consumer<Result<CallView>> callback) {
         submitRequest(
                 RequestIds.computeApplicationKey(application),
-                ShardRequest.ofRead(targetId),
+                ShardRequest.ofRead(application, targetId),
                 reply -> toView(((Reply.Read) reply).read(), false),
                 result -> {
                     boolean offline = result instanceof Result.Failure<CallView>(Problem problem)
                             && problem.code() == ErrorCode.CALL_OFFLINE;
                     if (offline) {
-                        channel.readLocalReplica(targetId, read -> callback.accept(Result.of(toView(read, true))));
+                        channel.readLocalReplica(
+                                Tenants.getTenant(application),
+                                targetId,
+                                read -> callback.accept(Result.of(toView(read, true))));
                     } else {
                         callback.accept(result);
                     }

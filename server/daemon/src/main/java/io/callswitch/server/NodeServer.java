@@ -14,6 +14,7 @@ import io.callswitch.server.admin.BootstrapRoutes;
 import io.callswitch.server.admin.ClusterRoutes;
 import io.callswitch.server.admin.RecoveryRoutes;
 import io.callswitch.server.admin.SettingsRoutes;
+import io.callswitch.server.admin.TenantRoutes;
 import io.callswitch.server.admin.TicketRoutes;
 import io.callswitch.server.admin.TokenRoutes;
 import io.callswitch.server.auth.AccessControl;
@@ -240,6 +241,7 @@ final class NodeServer implements AutoCloseable {
         new SettingsRoutes(core, controller.getAdmin(), controller).register(router);
         new RecoveryRoutes(core, controller.getRecovery()).register(router);
         new TokenRoutes(core, controller.getAdmin(), controller.getTokens()).register(router);
+        new TenantRoutes(core, controller.getAdmin(), controller).register(router);
         bootstrapRoutes.register(router);
         new TicketRoutes(access.tickets()).register(router);
         new HealthRoutes(

@@ -33,7 +33,7 @@ public final class LegCommands {
 
     private LegCommands() {}
 
-    public static void createCall(TransitionBuilder transition, Command command) {
+    public static void createCall(TransitionBuilder transition, String tenant, Command command) {
         long nowMicros = transition.getNowMicros();
         String callId = transition.allocateCallId();
         LegDraft leg =
@@ -53,7 +53,8 @@ public final class LegCommands {
                 .setQueue(command.getQueue())
                 .setEndDeadlineMicros(computeDeadline(nowMicros, command.getMaxDurationMs()))
                 .setFromCustomer(leg.isInbound() && command.getAgentId().isEmpty())
-                .setFallback(command.hasFallback() ? command.getFallback() : null, nowMicros);
+                .setFallback(command.hasFallback() ? command.getFallback() : null, nowMicros)
+                .setTenant(tenant);
         var event = createLegEvent(EventType.CALL_CREATED, leg.legId())
                 .setReason(leg.isInbound() ? Reason.INCOMING : Reason.ORIGINATE);
         transition

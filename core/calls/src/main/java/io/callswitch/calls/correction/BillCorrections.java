@@ -115,6 +115,7 @@ public final class BillCorrections {
                 .setCallId(correction.getCallId())
                 .setSequence(correction.getSequence())
                 .setStatus(CallState.Status.ENDED)
+                .setTenant(correction.getTenant())
                 .setInteractionId(correction.getInteractionId())
                 .setClosedAtMicros(correction.getTimeMicros())
                 .build();

@@ -60,6 +60,7 @@ public final class EstimateBuilder {
         return Event.newBuilder()
                 .setCallId(hangup.getCallId())
                 .setTimeMicros(hangup.getTimeMicros())
+                .setTenant(hangup.getTenant())
                 .setInteractionId(hangup.getInteractionId())
                 .addAllAgentIds(hangup.getAgentIdsList())
                 .setQueue(hangup.getQueue());

@@ -50,6 +50,7 @@ public final class CallWriter {
             output.endContent(start);
         }
         output.copyField(call, CallState.RELEASED_LEGS_FIELD_NUMBER);
+        output.copyField(call, CallState.TENANT_FIELD_NUMBER);
         return writer.toCall(call.getNumber());
     }
 
@@ -162,6 +163,11 @@ public final class CallWriter {
                     CallState.FALLBACK_DEADLINE_MICROS_FIELD_NUMBER,
                     Fallbacks.computeDeadlineMicros(fallback.getAfterMs(), nowMicros));
         }
+        return this;
+    }
+
+    public CallWriter setTenant(String tenant) {
+        output.writeString(CallState.TENANT_FIELD_NUMBER, tenant);
         return this;
     }
 

@@ -177,6 +177,7 @@ public final class EventDraft {
         if (fallback != null) {
             output.writeMessage(Event.FALLBACK_FIELD_NUMBER, fallback);
         }
+        output.copyField(Event.TENANT_FIELD_NUMBER, call, CallState.TENANT_FIELD_NUMBER);
         if (!application.isEmpty() && context.canWriteFormat4()) {
             output.writeString(Event.APPLICATION_FIELD_NUMBER, application);
         }

@@ -91,6 +91,10 @@ public final class Joins {
     }
 
     private static void validateSources(WireCall addressed, WireCall other, List<String> dropLegIds) {
+        if (!other.isVisibleTo(addressed.getTenant())) {
+            throw new IllegalStateException(
+                    "The sources " + addressed.getCallId() + " and " + other.getCallId() + " have different tenants");
+        }
         Calls.requireActive(addressed);
         if (addressed.getCallId().equals(other.getCallId())) {
             throw new ProblemException(
@@ -184,6 +188,7 @@ public final class Joins {
                 .setSupervised(!conferenceId.isEmpty() && !partyConference)
                 .setConnectedThroughMicros(nowMicros)
                 .setFallback(fallback == null ? Fallbacks.findInheritable(other) : fallback, nowMicros)
+                .setTenant(addressed.getTenant())
                 .toCall(CallIds.parseCallNumber(targetId));
     }
 

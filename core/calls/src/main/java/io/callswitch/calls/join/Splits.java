@@ -141,6 +141,7 @@ public final class Splits {
     private static CallState.Builder createTarget(TransitionBuilder transition, CallState source, List<Leg> legs) {
         CallState.Builder target = CallState.newBuilder()
                 .setCallId(transition.allocateCallId())
+                .setTenant(source.getTenant())
                 .setInteractionId(source.getInteractionId())
                 .setDirectiveVersionBase(Directives.getVersion(source) + 1)
                 .addAllLegs(legs)

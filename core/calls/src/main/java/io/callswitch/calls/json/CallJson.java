@@ -45,6 +45,7 @@ public final class CallJson {
             output.writeNumber("sequence", call.getSequence());
             output.writeNumber("epoch", epoch);
             output.writeString("owner", owner);
+            output.writeOptionalString("tenant", call, CallState.TENANT_FIELD_NUMBER);
             output.writeOptionalString("interaction_id", call, CallState.INTERACTION_ID_FIELD_NUMBER);
             output.writeStrings("agent_ids", call.getAgentIds());
             writeContent(output, call);

@@ -45,6 +45,7 @@ public final class EventJson {
         output.writeString("owner", event, Event.OWNER_FIELD_NUMBER);
         output.writeEnum("type", EnumNames.EVENT_TYPES, WireEvent.readType(event));
         output.writeOptionalTime("time", event.getLong(Event.TIME_MICROS_FIELD_NUMBER));
+        output.writeOptionalString("tenant", event, Event.TENANT_FIELD_NUMBER);
         output.writeString("interaction_id", event, Event.INTERACTION_ID_FIELD_NUMBER);
         output.writeOptionalString("leg_id", event, Event.LEG_ID_FIELD_NUMBER);
         output.writeStrings("agent_ids", event, Event.AGENT_IDS_FIELD_NUMBER);

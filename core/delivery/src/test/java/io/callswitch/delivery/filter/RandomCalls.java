@@ -15,6 +15,7 @@ import io.callswitch.calls.signal.SignalResult;
 import io.callswitch.protocol.CallIds;
 import io.callswitch.protocol.ErrorCode;
 import io.callswitch.protocol.ProblemException;
+import io.callswitch.protocol.Tenants;
 import io.callswitch.protocol.proto.Command;
 import io.callswitch.protocol.proto.Signal;
 import java.util.ArrayList;
@@ -88,7 +89,8 @@ final class RandomCalls implements CallContext {
         var calls = new ArrayList<WireCall>();
         liveCalls.copyCalls().forEach(call -> calls.add(new WireCall(call.wrapState())));
         if (calls.size() < 3) {
-            return CallEngine.createCall(CommandJson.parseCreation(parseBody(pickOne(CREATIONS)), "r"), this);
+            return CallEngine.createCall(
+                    Tenants.DEFAULT, CommandJson.parseCreation(parseBody(pickOne(CREATIONS)), "r"), this);
         }
         WireCall call = calls.remove(random.nextInt(calls.size()));
         if (call.getNextDeadlineMicros() <= nowMicros) {

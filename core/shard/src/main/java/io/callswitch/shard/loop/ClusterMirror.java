@@ -4,6 +4,7 @@ import io.callswitch.protocol.ClusterSettings;
 import io.callswitch.protocol.ClusterView;
 import io.callswitch.protocol.Sites;
 import io.callswitch.protocol.proto.ClusterNode;
+import io.callswitch.protocol.proto.TenantRecord;
 import io.callswitch.replication.LeaderView;
 import io.callswitch.replication.Replication;
 import io.callswitch.runtime.PeerFormats;
@@ -11,6 +12,7 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
@@ -112,6 +114,18 @@ public final class ClusterMirror implements ClusterView, LeaderView {
     @Override
     public Set<String> getTrunkNames() {
         return source.getTrunkNames();
+    }
+
+    /** The source allows any thread to call this. */
+    @Override
+    public Map<String, String> getTenantsByTrunk() {
+        return source.getTenantsByTrunk();
+    }
+
+    /** The source allows any thread to call this. */
+    @Override
+    public Map<String, TenantRecord> getTenants() {
+        return source.getTenants();
     }
 
     @Override

@@ -6,6 +6,7 @@ import io.callswitch.calls.WireCall;
 import io.callswitch.calls.WireLeg;
 import io.callswitch.calls.hangup.EndTime;
 import io.callswitch.protocol.CallIds;
+import io.callswitch.protocol.Tenants;
 import io.callswitch.protocol.Trunks;
 import io.callswitch.runtime.Scheduler;
 import io.callswitch.shard.owner.OwnerCounters.Name;
@@ -108,7 +109,7 @@ final class CallTimers {
 
     /** Fires the timers that waited for a report on the legs of the call {@code callId}. */
     private void resumeCall(String callId) {
-        WireCall reported = CallIds.isCallId(callId) ? proposer.resolveCall(callId) : null;
+        WireCall reported = CallIds.isCallId(callId) ? proposer.resolveCall(Tenants.ALL, callId) : null;
         if (reported == null || reported.getNextDeadlineMicros() > node.getWallMicros()) {
             return;
         }

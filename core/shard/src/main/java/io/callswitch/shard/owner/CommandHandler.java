@@ -55,7 +55,8 @@ final class CommandHandler {
         if (outcomes.handleKnownCreation(task)) {
             return;
         }
-        Problem rejection = checkTrunkNames(task.getRequest().getCommand());
+        Problem rejection =
+                checkTrunkNames(task.getRequest().getTenant(), task.getRequest().getCommand());
         if (rejection != null) {
             // A newer owner may have run an earlier attempt.
             proposer.sendLinearizableFailure(task, rejection);
@@ -68,7 +69,9 @@ final class CommandHandler {
         }
         try {
             outcomes.proposeCreation(
-                    task, CallEngine.createCall(task.getRequest().getCommand(), proposer));
+                    task,
+                    CallEngine.createCall(
+                            task.getRequest().getTenant(), task.getRequest().getCommand(), proposer));
         } catch (ProblemException exception) {
             // The rejection depends on the command alone, so a retry gets it again.
             task.sendFailure(exception.getProblem());
@@ -99,8 +102,10 @@ final class CommandHandler {
             return;
         }
         try {
-            Problem rejection = checkTrunkNames(command);
-            if (rejection != null) {
+            Problem rejection = checkTrunkNames(call.getTenant(), command);
+            if (rejection != null && Failures.isRefusal(rejection)) {
+                task.onRefused(rejection);
+            } else if (rejection != null) {
                 outcomes.proposeRejection(task, call, rejection);
             } else if (Commands.isJoin(command)) {
                 startJoin(task, call, command);
@@ -113,13 +118,13 @@ final class CommandHandler {
         }
     }
 
-    private @Nullable Problem checkTrunkNames(Command command) {
-        Problem rejection = node.trunks().checkTrunkName(command.getTrunk());
+    private @Nullable Problem checkTrunkNames(String tenant, Command command) {
+        Problem rejection = node.trunks().checkTrunkName(tenant, command.getTrunk());
         if (rejection != null || !command.hasFallback()) {
             return rejection;
         }
         return Fallbacks.listCommands(command.getFallback()).stream()
-                .map(this::checkTrunkNames)
+                .map(fallbackCommand -> checkTrunkNames(tenant, fallbackCommand))
                 .filter(Objects::nonNull)
                 .findFirst()
                 .orElse(null);
@@ -134,12 +139,13 @@ final class CommandHandler {
             return;
         }
         if (!proposer.getAppliedState().isLocal(otherId)) {
-            coordinator.startJoin(task);
+            coordinator.startJoin(task, addressed.getTenant());
             return;
         }
-        WireCall other = proposer.resolveCall(otherId);
+        WireCall other = proposer.resolveCall(addressed.getTenant(), otherId);
         if (other == null) {
-            outcomes.proposeRejection(task, addressed, JoinParticipant.describeMissingSource(proposer, otherId));
+            outcomes.proposeRejection(
+                    task, addressed, JoinParticipant.describeMissingSource(proposer, addressed.getTenant(), otherId));
         } else if (!locks.waitIfLocked(other, task) && !releaseWaits.waitBeforeCommand(addressed, other, task, task)) {
             outcomes.proposeSuccess(
                     task,

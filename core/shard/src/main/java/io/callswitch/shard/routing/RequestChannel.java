@@ -1,5 +1,6 @@
 package io.callswitch.shard.routing;
 
+import io.callswitch.protocol.Tenants;
 import io.callswitch.protocol.proto.CallState;
 import io.callswitch.protocol.wire.WireReader;
 import io.callswitch.protocol.wire.WireWriter;
@@ -53,15 +54,22 @@ public final class RequestChannel {
         this.localShards = localShards;
     }
 
-    /** Passes what this node knows of a call without asking its owner, which is at least the id. */
-    public void readLocalReplica(String targetId, Consumer<CallRead> callback) {
+    /** Passes what this node knows of a call of {@code tenant} without asking its owner, which is at least the id. */
+    public void readLocalReplica(String tenant, String targetId, Consumer<CallRead> callback) {
         CallRead unknown = CallRead.newBuilder()
                 .setCall(CallState.newBuilder().setCallId(targetId))
                 .build();
         if (localShards == null) {
             callback.accept(unknown);
         } else {
-            localShards.readReplica(targetId, read -> callback.accept(Objects.requireNonNullElse(read, unknown)));
+            localShards.readReplica(
+                    targetId,
+                    read -> callback.accept(
+                            read != null
+                                            && Tenants.canAccess(
+                                                    tenant, read.getCall().getTenant())
+                                    ? read
+                                    : unknown));
         }
     }
 

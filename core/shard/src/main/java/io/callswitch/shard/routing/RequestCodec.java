@@ -3,6 +3,7 @@ package io.callswitch.shard.routing;
 import com.google.protobuf.ByteString;
 import io.callswitch.calls.encoding.CommandCodec;
 import io.callswitch.protocol.Problem;
+import io.callswitch.protocol.Tenants;
 import io.callswitch.protocol.proto.Command;
 import io.callswitch.protocol.proto.CommandResult;
 import io.callswitch.protocol.proto.Signal;
@@ -28,10 +29,17 @@ final class RequestCodec {
     /** Answers only a signal for a leg of format 4. */
     private static final int FENCED = 9;
 
+    /** Precedes the kind of a client's request whose tenant is not the default one. Only format 4 has such tenants. */
+    private static final int TENANT = 10;
+
     private RequestCodec() {}
 
     static void writeRequest(WireWriter output, ShardRequest request) {
         output.appendString(request.getTargetId());
+        if (!request.getTenant().isEmpty() && request.getTrunk().isEmpty()) {
+            output.appendVarint(TENANT);
+            output.appendString(request.getTenant());
+        }
         if (request.hasCommand()) {
             writeContent(output, COMMAND, request.getCommand().toByteString());
             output.appendFixed64(request.getKey());
@@ -48,6 +56,11 @@ final class RequestCodec {
     static ShardRequest readRequest(WireReader input, int shard) {
         String targetId = input.readRawString();
         int kind = (int) input.readRawVarint();
+        String tenant = Tenants.DEFAULT;
+        if (kind == TENANT) {
+            tenant = input.readRawString();
+            kind = (int) input.readRawVarint();
+        }
         ByteString content = input.readRawBytes();
         return switch (kind) {
             case COMMAND -> {
@@ -58,12 +71,17 @@ final class RequestCodec {
                         (int) input.readRawVarint(),
                         content.size(),
                         /* shardHash= */ 0);
-                yield new ShardRequest(shard, targetId, command, null, "");
+                yield new ShardRequest(shard, targetId, command, null, "", tenant);
             }
             case SIGNAL ->
                 new ShardRequest(
-                        shard, targetId, null, Messages.parseMessage(Signal.parser(), content), input.readRawString());
-            case READ -> new ShardRequest(shard, targetId, null, null, "");
+                        shard,
+                        targetId,
+                        null,
+                        Messages.parseMessage(Signal.parser(), content),
+                        input.readRawString(),
+                        tenant);
+            case READ -> new ShardRequest(shard, targetId, null, null, "", tenant);
             default -> throw new IllegalStateException("A request has the unknown kind " + kind);
         };
     }

@@ -3,6 +3,7 @@ package io.callswitch.shard.routing;
 import io.callswitch.calls.Commands;
 import io.callswitch.calls.encoding.CommandCodec;
 import io.callswitch.protocol.CallIds;
+import io.callswitch.protocol.Tenants;
 import io.callswitch.protocol.proto.Command;
 import io.callswitch.protocol.proto.Signal;
 import io.callswitch.protocol.wire.WireWriter;
@@ -23,42 +24,74 @@ public final class ShardRequest {
     private final @Nullable KeyedCommand command;
     private final @Nullable Signal signal;
     private final String trunk;
+    private final String tenant;
 
-    ShardRequest(int shard, String targetId, @Nullable KeyedCommand command, @Nullable Signal signal, String trunk) {
+    ShardRequest(
+            int shard,
+            String targetId,
+            @Nullable KeyedCommand command,
+            @Nullable Signal signal,
+            String trunk,
+            String tenant) {
         this.targetNumber = CallIds.parseTargetNumber(targetId);
         this.shard = targetId.isEmpty() || targetNumber != CallIds.INVALID ? shard : CallIds.INVALID;
         this.targetId = targetId;
         this.command = command;
         this.signal = signal;
         this.trunk = trunk;
+        this.tenant = trunk.isEmpty() ? tenant : Tenants.ALL;
     }
 
     /** The result has no shard until {@link #selectShard}. */
     public static ShardRequest ofCreation(String application, Command command) {
-        return new ShardRequest(CallIds.INVALID, "", addKeys(application, command), null, "");
+        return new ShardRequest(
+                CallIds.INVALID,
+                "",
+                addKeys(application, command),
+                null,
+                "",
+                Tenants.selectCreationTenant(Tenants.getTenant(application)));
     }
 
     public static ShardRequest ofCommand(String application, String targetId, Command command) {
-        return new ShardRequest(CallIds.parseShard(targetId), targetId, addKeys(application, command), null, "");
+        return new ShardRequest(
+                CallIds.parseShard(targetId),
+                targetId,
+                addKeys(application, command),
+                null,
+                "",
+                Tenants.getTenant(application));
     }
 
-    /** {@code trunk} is empty for a signal of the HTTP API. */
+    public static ShardRequest ofPostedSignal(String application, Signal signal) {
+        return new ShardRequest(
+                CallIds.parseShard(signal.getCallId()),
+                signal.getCallId(),
+                null,
+                signal,
+                "",
+                Tenants.getTenant(application));
+    }
+
+    /** A trunk's signal is limited to that trunk's legs, and not to a tenant. */
     public static ShardRequest ofSignal(Signal signal, String trunk) {
-        return new ShardRequest(CallIds.parseShard(signal.getCallId()), signal.getCallId(), null, signal, trunk);
+        return new ShardRequest(
+                CallIds.parseShard(signal.getCallId()), signal.getCallId(), null, signal, trunk, Tenants.ALL);
     }
 
-    public static ShardRequest ofRead(String targetId) {
-        return new ShardRequest(CallIds.parseShard(targetId), targetId, null, null, "");
+    public static ShardRequest ofRead(String application, String targetId) {
+        return new ShardRequest(CallIds.parseShard(targetId), targetId, null, null, "", Tenants.getTenant(application));
     }
 
     static ShardRequest ofProbe(int shard) {
-        return new ShardRequest(shard, "", null, null, "");
+        return new ShardRequest(shard, "", null, null, "", Tenants.DEFAULT);
     }
 
     /** A creation's request id selects one of {@code shardCount} shards, so that a retry finds its outcome. */
     public ShardRequest selectShard(int shardCount) {
         return command != null && Commands.isCreation(command.command)
-                ? new ShardRequest(Math.floorMod(command.shardHash, Math.max(1, shardCount)), "", command, null, "")
+                ? new ShardRequest(
+                        Math.floorMod(command.shardHash, Math.max(1, shardCount)), "", command, null, "", tenant)
                 : this;
     }
 
@@ -66,7 +99,8 @@ public final class ShardRequest {
         Signal forwarded = signal == null || forward.appliedVersion() == 0
                 ? signal
                 : signal.toBuilder().setAppliedVersion(forward.appliedVersion()).build();
-        return new ShardRequest(CallIds.parseShard(forward.callId()), forward.callId(), command, forwarded, trunk);
+        return new ShardRequest(
+                CallIds.parseShard(forward.callId()), forward.callId(), command, forwarded, trunk, tenant);
     }
 
     /** Returns {@link CallIds#INVALID} if the target is malformed. */
@@ -113,6 +147,11 @@ public final class ShardRequest {
         return command == null ? 0 : command.applicationKey;
     }
 
+    /** Returns the tenant of the call that a creation makes, or whose calls any other request may address. The latter can be {@link Tenants#ALL}. */
+    public String getTenant() {
+        return tenant;
+    }
+
     public boolean hasSignal() {
         return signal != null;
     }
@@ -121,7 +160,7 @@ public final class ShardRequest {
         return signal == null ? Signal.getDefaultInstance() : signal;
     }
 
-    /** Returns the trunk that sent the signal. */
+    /** Returns the trunk that sent the signal, which is empty for the HTTP API. */
     public String getTrunk() {
         return trunk;
     }

@@ -7,6 +7,7 @@ import io.callswitch.protocol.ClusterView;
 import io.callswitch.protocol.ErrorCode;
 import io.callswitch.protocol.InstanceKey;
 import io.callswitch.protocol.Problem;
+import io.callswitch.protocol.Tenants;
 import io.callswitch.protocol.Trunks;
 import io.callswitch.protocol.proto.ClusterNode;
 import io.callswitch.protocol.proto.DirectiveAck;
@@ -176,23 +177,34 @@ public final class TrunkEndpoint {
         reports.requestProgress(table.obtainInstance(key), request, /* repeated= */ false);
     }
 
-    /** Returns the rejection of a command that names {@code trunkName}, or null. A node that may have missed the addition rejects none. */
-    public @Nullable Problem checkTrunkName(String trunkName) {
-        if (trunkName.isEmpty()
-                || trunkName.equals(Trunks.MANUAL)
-                || trunkName.equals(Trunks.SIMULATOR)
-                || cluster.getTrunkNames().contains(trunkName)
-                || !cluster.hasCurrentSettings()
-                || !network.getFormats().canWriteFormat4()) {
+    /**
+     * Returns the error of a command that names {@code trunkName} in a call of {@code tenant}, or null. Another tenant's trunk is like an
+     * unknown one. A node that may have missed the trunk's addition rejects nothing: it refuses the command, or runs it if there are no tenants.
+     */
+    public @Nullable Problem checkTrunkName(String tenant, String trunkName) {
+        if (trunkName.isEmpty() || trunkName.equals(Trunks.MANUAL) || trunkName.equals(Trunks.SIMULATOR)) {
             return null;
         }
-        Trunk trunk = table.findTrunk(trunkName);
-        return trunk != null && trunk.getInstances().stream().anyMatch(Instance::isAlive)
-                ? null
-                : new Problem(
+        if (Tenants.canAccess(Trunks.getTenant(trunkName, cluster.getTenantsByTrunk()), tenant)
+                && (cluster.getTrunkNames().contains(trunkName) || mayBeAdded(trunkName))) {
+            return null;
+        }
+        return cluster.hasCurrentSettings()
+                ? new Problem(
                         ErrorCode.TRUNK_NOT_FOUND,
                         "Trunk \"" + trunkName
-                                + "\" was never added and has never connected. 'callswitch trunks' lists the trunks.");
+                                + "\" was never added and has never connected. 'callswitch trunks' lists the trunks.")
+                : new Problem(
+                        ErrorCode.UNAVAILABLE,
+                        "The call's owner does not know trunk \"" + trunkName + "\", and may lack the newest ones.");
+    }
+
+    private boolean mayBeAdded(String trunkName) {
+        if (!cluster.hasCurrentSettings() || !network.getFormats().canWriteFormat4()) {
+            return cluster.getTenants().isEmpty();
+        }
+        Trunk trunk = table.findTrunk(trunkName);
+        return trunk != null && trunk.getInstances().stream().anyMatch(Instance::isAlive);
     }
 
     /** Returns whether a command may name the trunk or instance {@code key}. An empty name selects the default trunk. */

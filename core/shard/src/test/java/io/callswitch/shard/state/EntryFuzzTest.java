@@ -10,6 +10,7 @@ import io.callswitch.calls.CallEngine;
 import io.callswitch.calls.Transition;
 import io.callswitch.calls.WireCall;
 import io.callswitch.protocol.CallIds;
+import io.callswitch.protocol.Tenants;
 import io.callswitch.protocol.proto.Command;
 import io.callswitch.protocol.wire.WireWriter;
 import io.callswitch.shard.ShardSettings;
@@ -107,8 +108,8 @@ class EntryFuzzTest implements CallContext {
     private List<byte[]> createEntries() {
         var transitions = new ArrayList<Transition>();
         var command = Command.newBuilder().setTo("1").setAgentId("a1");
-        transitions.add(
-                CallEngine.createCall(command.setType(Command.Type.INCOMING).build(), this));
+        transitions.add(CallEngine.createCall(
+                Tenants.DEFAULT, command.setType(Command.Type.INCOMING).build(), this));
         for (Command.Type type : List.of(Command.Type.ANSWER, Command.Type.DIAL, Command.Type.BLIND_TRANSFER)) {
             WireCall call = transitions.getLast().changes().getFirst().call();
             transitions.add(CallEngine.executeCommand(

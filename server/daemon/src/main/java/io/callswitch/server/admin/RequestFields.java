@@ -49,6 +49,17 @@ final class RequestFields {
         return value.intValue();
     }
 
+    long requireNonNegativeInteger(String name, long max) {
+        JsonNode value = body.path(name);
+        if (!value.isIntegralNumber()
+                || !value.canConvertToLong()
+                || value.longValue() < 0
+                || value.longValue() > max) {
+            throw createProblem(name, "must be an integer from 0 to " + max);
+        }
+        return value.longValue();
+    }
+
     /** Returns the elements of an array that is not empty. {@code elementRule} describes them to the client, in the plural. */
     List<JsonNode> requireArray(String name, Predicate<JsonNode> isValid, String elementRule) {
         JsonNode values = body.path(name);

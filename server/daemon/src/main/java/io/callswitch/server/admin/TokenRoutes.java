@@ -2,6 +2,7 @@ package io.callswitch.server.admin;
 
 import io.callswitch.controller.ClusterAdmin;
 import io.callswitch.controller.TokenRegistry;
+import io.callswitch.protocol.Tenants;
 import io.callswitch.protocol.proto.Scope;
 import io.callswitch.protocol.proto.TokenRecord;
 import io.callswitch.runtime.Scheduler;
@@ -13,6 +14,7 @@ import io.callswitch.server.http.Router;
 import io.netty.handler.codec.http.HttpMethod;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.Collections;
 import java.util.List;
 import tools.jackson.core.JsonGenerator;
 
@@ -36,13 +38,18 @@ public record TokenRoutes(Scheduler core, ClusterAdmin admin, TokenRegistry regi
     }
 
     private void createToken(Exchange exchange) {
-        var fields = new RequestFields(exchange.readJsonObject(), List.of("application", "scopes"));
+        var fields = new RequestFields(exchange.readJsonObject(), List.of("application", "scopes", "tenant"));
         String secret = Secrets.generateToken();
         TokenRecord token = TokenRegistry.createRecord(
-                secret,
-                fields.requireString("application", "[\\w.-]{1,64}", "1 to 64 letters, digits, '.', '_' or '-'"),
-                fields.requireEnums("scopes", Principal.ALL_SCOPES),
-                exchange.getScheduler().getWallMicros());
+                        secret,
+                        fields.requireString(
+                                "application", "[\\w.-]{1,64}", "1 to 64 letters, digits, '.', '_' or '-'"),
+                        fields.requireEnums("scopes", Principal.ALL_SCOPES),
+                        exchange.getScheduler().getWallMicros())
+                .toBuilder()
+                .setTenant(TenantRoutes.parseTenantField(fields))
+                .build();
+        requireTenantScopes(token);
         byte[] body = Json.writeObject(
                 generator -> writeTokenProperties(generator.writeStringProperty("token", secret), token));
         AdminChanges.submitChange(
@@ -50,6 +57,16 @@ public record TokenRoutes(Scheduler core, ClusterAdmin admin, TokenRegistry regi
                 core,
                 admin,
                 guarded -> guarded.addToken(token, result -> exchange.respond(result.map(_ -> body))));
+    }
+
+    /** The scopes {@code admin} and {@code metrics} reach the whole cluster. */
+    private static void requireTenantScopes(TokenRecord token) {
+        if (!Tenants.selectCreationTenant(token.getTenant()).equals(Tenants.DEFAULT)
+                && !Collections.disjoint(token.getScopesList(), List.of(Scope.ADMIN, Scope.METRICS))) {
+            throw RequestFields.createProblem(
+                    "scopes",
+                    "can have admin or metrics only if tenant is default or *, because they reach every tenant");
+        }
     }
 
     private void revokeToken(Exchange exchange) {
@@ -62,6 +79,7 @@ public record TokenRoutes(Scheduler core, ClusterAdmin admin, TokenRegistry regi
     private static void writeTokenProperties(JsonGenerator generator, TokenRecord token) {
         generator.writeStringProperty("token_id", token.getTokenId());
         generator.writeStringProperty("application", token.getApplication());
+        generator.writeStringProperty("tenant", Tenants.formatId(token.getTenant()));
         Json.writeStrings(
                 generator,
                 "scopes",

@@ -4,6 +4,7 @@ import io.callswitch.controller.ClusterAdmin;
 import io.callswitch.controller.TrunkStatus;
 import io.callswitch.protocol.InstanceKey;
 import io.callswitch.protocol.Result;
+import io.callswitch.protocol.Tenants;
 import io.callswitch.protocol.Trunks;
 import io.callswitch.protocol.proto.InstanceReport;
 import io.callswitch.protocol.proto.InstanceStatus;
@@ -39,7 +40,14 @@ record TrunkRoutes(Scheduler core, ClusterAdmin admin) {
                 throw RequestFields.createProblem(
                         "The trunk name", NodeConfig.NODE_ID_RULE + ", and must not be " + Trunks.MANUAL);
             }
-            changeTrunk(exchange, (guarded, callback) -> guarded.addTrunk(name, callback), "added");
+            var fields = new RequestFields(exchange.readJsonObject(), List.of("tenant"));
+            String tenant = TenantRoutes.parseTenantField(fields);
+            changeTrunk(
+                    exchange,
+                    fields.hasField("tenant")
+                            ? (guarded, callback) -> guarded.assignTrunk(name, tenant, callback)
+                            : (guarded, callback) -> guarded.addTrunk(name, callback),
+                    "added");
         });
         router.addRoute(HttpMethod.DELETE, "/v1/trunks/{trunk}", Scope.ADMIN, exchange -> {
             String name = exchange.getPathParameter(TRUNK);
@@ -58,6 +66,7 @@ record TrunkRoutes(Scheduler core, ClusterAdmin admin) {
     private static void writeTrunk(JsonGenerator generator, TrunkStatus trunk) {
         generator.writeStartObject();
         generator.writeStringProperty("name", trunk.name());
+        generator.writeStringProperty("tenant", Tenants.formatId(trunk.tenant()));
         generator.writeStringProperty("status", Json.formatEnum(trunk.getState()));
         generator.writeNumberProperty("lost_leg_count", trunk.lostLegCount());
         generator.writeNumberProperty("adopted_leg_count", trunk.adoptedLegCount());

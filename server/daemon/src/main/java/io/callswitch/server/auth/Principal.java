@@ -3,6 +3,7 @@ package io.callswitch.server.auth;
 import io.callswitch.calls.json.CommandSender;
 import io.callswitch.protocol.ErrorCode;
 import io.callswitch.protocol.ProblemException;
+import io.callswitch.protocol.Tenants;
 import io.callswitch.protocol.proto.Scope;
 import java.time.Duration;
 import java.util.Collections;
@@ -11,7 +12,7 @@ import java.util.Locale;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** The authenticated sender of a request. {@code ticketLifetime} is what remains of its ticket, or null for a token. */
+/** The authenticated sender of a request. {@code application} is {@linkplain Tenants qualified} by its tenant. {@code ticketLifetime} is what remains of its ticket, or null for a token. */
 public record Principal(
         String application,
         String tokenId,
@@ -20,13 +21,23 @@ public record Principal(
     public static final List<Scope> ALL_SCOPES =
             List.of(Scope.EVENTS, Scope.COMMANDS, Scope.TRUNK, Scope.ADMIN, Scope.METRICS);
 
+    /** Returns {@link Tenants#ALL} for an operator's token that reaches every tenant. */
+    public String getTenant() {
+        return Tenants.getTenant(application);
+    }
+
+    /** Returns whether the sender may see the names and figures of every tenant. */
+    public boolean isOperator() {
+        return scopes.contains(Scope.ADMIN) || scopes.contains(Scope.METRICS);
+    }
+
     /** Returns false for a token with the {@code admin} scope, which could issue itself more applications anyway. */
     public boolean hasQuota() {
         return !scopes.contains(Scope.ADMIN);
     }
 
     public CommandSender toCommandSender() {
-        return new CommandSender(application);
+        return new CommandSender(Tenants.getApplicationName(application));
     }
 
     public void requireAnyScope(List<Scope> acceptedScopes) {

@@ -3,6 +3,7 @@ package io.callswitch.server.auth;
 import io.callswitch.controller.TokenRegistry;
 import io.callswitch.protocol.ErrorCode;
 import io.callswitch.protocol.ProblemException;
+import io.callswitch.protocol.Tenants;
 import io.callswitch.protocol.proto.TokenRecord;
 import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
@@ -94,7 +95,7 @@ public final class TokenAuthenticator {
             throw new ProblemException(ErrorCode.UNAUTHORIZED, "The token is unknown or revoked.");
         }
         return new Principal(
-                token.getApplication(),
+                Tenants.qualifyApplication(token.getTenant(), token.getApplication()),
                 token.getTokenId(),
                 Set.copyOf(token.getScopesList()),
                 /* ticketLifetime= */ null);

@@ -2,6 +2,7 @@ package io.callswitch.shard.owner.join;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
+import io.callswitch.protocol.Tenants;
 import io.callswitch.protocol.wire.WireReader;
 import io.callswitch.protocol.wire.WireWriter;
 import io.callswitch.runtime.Messages;
@@ -42,15 +43,25 @@ public final class JoinCodec {
     private static final int EXPIRED_LEGS = 10;
     private static final int BUDGET = 11;
 
+    /** A prepare that ends with its tenant, which is not the default one. Only format 4 has such tenants. */
+    private static final int TENANT_PREPARE = 12;
+
     private JoinCodec() {}
 
     public static ByteString encodeMessage(JoinMessage message) {
         var output = new WireWriter(USUAL_BYTES);
         switch (message) {
             case Prepare prepare -> {
-                writeHeader(output, PREPARE, prepare.shard(), prepare.transaction());
+                writeHeader(
+                        output,
+                        prepare.tenant().isEmpty() ? PREPARE : TENANT_PREPARE,
+                        prepare.shard(),
+                        prepare.transaction());
                 output.appendString(prepare.sourceId());
                 output.appendFixed64(prepare.startedAtMicros());
+                if (!prepare.tenant().isEmpty()) {
+                    output.appendString(prepare.tenant());
+                }
             }
             case Prepared prepared -> {
                 writeHeader(output, PREPARED, prepared.senderShard(), prepared.transaction());
@@ -97,7 +108,13 @@ public final class JoinCodec {
         int kind = (int) input.readRawVarint();
         int shard = (int) input.readRawVarint();
         return switch (kind) {
-            case PREPARE -> new Prepare(shard, readTransaction(input), input.readRawString(), input.readRawFixed64());
+            case PREPARE, TENANT_PREPARE ->
+                new Prepare(
+                        shard,
+                        readTransaction(input),
+                        input.readRawString(),
+                        input.readRawFixed64(),
+                        kind == PREPARE ? Tenants.DEFAULT : input.readRawString());
             case PREPARED ->
                 new Prepared(
                         readTransaction(input),

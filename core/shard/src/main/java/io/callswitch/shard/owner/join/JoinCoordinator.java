@@ -110,13 +110,14 @@ public final class JoinCoordinator {
         return runningJoins.size();
     }
 
-    public void startJoin(RequestTask task) {
+    /** {@code tenant} is that of the addressed call. */
+    public void startJoin(RequestTask task, String tenant) {
         if (runningJoins.size() >= node.settings().limits().queuedTaskCount()) {
             refuseTask(task);
             return;
         }
         var transaction = new TransactionId(state.getShard(), proposer.getEpoch(), ++transactionCount);
-        var join = new RunningJoin(transaction, task);
+        var join = new RunningJoin(transaction, task, tenant);
         runningJoins.put(transaction, join);
         runningJoinsByKey.put(new ScopedKey(task.getRequest()), join);
         join.sendPrepare();
@@ -216,12 +217,14 @@ public final class JoinCoordinator {
     private final class RunningJoin implements Task {
         private final TransactionId transaction;
         private final RequestTask task;
+        private final String tenant;
         private final List<RequestTask> duplicates = new ArrayList<>();
         private final long startMicros = node.getMonotonicMicros();
         private final long startedAtMicros;
         private @Nullable Vote vote;
 
-        RunningJoin(TransactionId transaction, RequestTask task) {
+        RunningJoin(TransactionId transaction, RequestTask task, String tenant) {
+            this.tenant = tenant;
             this.transaction = transaction;
             this.task = task;
             this.startedAtMicros = task.assignJoinStart(proposer.getClockMicros());
@@ -331,7 +334,7 @@ public final class JoinCoordinator {
         private void sendPrepare() {
             node.joins()
                     .sendToOwner(new Prepare(
-                            CallIds.parseShard(getSourceId()), transaction, getSourceId(), startedAtMicros));
+                            CallIds.parseShard(getSourceId()), transaction, getSourceId(), startedAtMicros, tenant));
         }
 
         private void sendAbort() {

@@ -25,8 +25,8 @@ public sealed interface JoinMessage {
         }
     }
 
-    /** Asks the participant to lock the call or conference {@code sourceId}. */
-    record Prepare(int shard, TransactionId transaction, String sourceId, long startedAtMicros)
+    /** Asks the participant to lock the call or conference {@code sourceId} of {@code tenant}. */
+    record Prepare(int shard, TransactionId transaction, String sourceId, long startedAtMicros, String tenant)
             implements JoinMessage {}
 
     /**

@@ -70,8 +70,8 @@ public final class JoinParticipant {
         this.state = proposer.getAppliedState();
     }
 
-    public static Problem describeMissingSource(Proposer proposer, String sourceId) {
-        return proposer.isForgotten(sourceId)
+    public static Problem describeMissingSource(Proposer proposer, String tenant, String sourceId) {
+        return proposer.isForgotten(tenant, sourceId)
                 ? new Problem(ErrorCode.INVALID_STATE, "other_call_id " + sourceId + " is closed and no longer stored.")
                 : Failures.createNotFound(sourceId);
     }
@@ -174,14 +174,14 @@ public final class JoinParticipant {
             if (!queuedPrepares.contains(transaction)) {
                 return;
             }
-            WireCall source = proposer.resolveCall(prepare.sourceId());
+            WireCall source = proposer.resolveCall(prepare.tenant(), prepare.sourceId());
             boolean repeated = locks.findLock(transaction) != null;
             if (source != null && !repeated && locks.waitIfLocked(source, this)) {
                 return;
             }
             queuedPrepares.remove(transaction);
             if (source == null) {
-                Problem failure = describeMissingSource(proposer, prepare.sourceId());
+                Problem failure = describeMissingSource(proposer, prepare.tenant(), prepare.sourceId());
                 proposer.confirmLeadership(confirmed -> {
                     if (confirmed) {
                         sendFailure(failure);

@@ -203,30 +203,43 @@ public final class Proposer implements CallContext {
         return proposals.findCall(number);
     }
 
-    /** Returns the call with the id {@code targetId} of this shard, or the newest call of that conference. */
-    public @Nullable WireCall resolveCall(String targetId) {
-        WireCall call = findCall(proposals.resolveCallNumber(targetId));
-        return isKnown(call) ? call : null;
+    /**
+     * Returns the call with the id {@code targetId} of this shard, or the newest call of that conference. Every id from a client
+     * is resolved here, so a call that {@code tenant} may not access does not exist for it.
+     */
+    public @Nullable WireCall resolveCall(String tenant, String targetId) {
+        return selectIfVisible(tenant, findCall(proposals.resolveCallNumber(targetId)));
     }
 
-    /** The same as {@link #resolveCall(String)} for the target of {@code request}. */
+    /** The same as {@link #resolveCall} for the target of {@code request}. */
     public @Nullable WireCall resolveTarget(ShardRequest request) {
         if (request.addressesConference()) {
-            return resolveCall(request.getTargetId());
+            return resolveCall(request.getTenant(), request.getTargetId());
         }
-        WireCall call = findCall(request.getTargetNumber());
-        return isKnown(call) ? call : null;
+        return selectIfVisible(request.getTenant(), findCall(request.getTargetNumber()));
     }
 
-    /** Returns whether an id that does not resolve may once have existed. */
-    public boolean isForgotten(String targetId) {
+    /** Returns whether {@code id}, of a call, conference or leg of this shard, names a stored call that {@code tenant} may not access. */
+    public boolean isOfAnotherTenant(String tenant, String id) {
+        WireCall newestCall = findCall(proposals.resolveCallNumber(id));
+        WireCall call = newestCall != null ? newestCall : findCall(CallIds.parseCallNumber(id));
+        return call != null && !call.isVisibleTo(tenant);
+    }
+
+    /** Returns whether an id that does not resolve may once have existed for {@code tenant}. */
+    public boolean isForgotten(String tenant, String targetId) {
         long number = CallIds.parseCallNumber(targetId);
         WireCall call = findCall(number);
         // After a recovery, a conference's first call can be stored although the conference's newest call is unknown.
         boolean startedConference = call != null && call.getConferenceId().equals(targetId);
         return number > state.getCalls().getCallNumberBase()
                 && number <= lastCallNumber
-                && (startedConference || !isKnown(call));
+                && (startedConference || !isKnown(call))
+                && !isOfAnotherTenant(tenant, targetId);
+    }
+
+    private static @Nullable WireCall selectIfVisible(String tenant, @Nullable WireCall call) {
+        return call != null && isKnown(call) && call.isVisibleTo(tenant) ? call : null;
     }
 
     /** An abandoned call has sequence 0, and counts as forgotten. */
@@ -237,7 +250,7 @@ public final class Proposer implements CallContext {
     /** Answers an attempt whose target does not resolve, once it is certain that no newer owner has created it. */
     public void reportMissingCall(Attempt attempt) {
         String targetId = attempt.getRequest().getTargetId();
-        Problem failure = isForgotten(targetId)
+        Problem failure = isForgotten(attempt.getRequest().getTenant(), targetId)
                 ? new Problem(
                         ErrorCode.REQUEST_EXPIRED, targetId + " is closed, and its outcomes are no longer stored.")
                 : Failures.createNotFound(targetId);

@@ -9,6 +9,7 @@ import io.callswitch.calls.signal.SignalResult;
 import io.callswitch.protocol.CallIds;
 import io.callswitch.protocol.ErrorCode;
 import io.callswitch.protocol.Problem;
+import io.callswitch.protocol.Trunks;
 import io.callswitch.protocol.proto.Signal;
 import io.callswitch.protocol.proto.SignalAck;
 import io.callswitch.shard.owner.OwnerCounters.Name;
@@ -83,8 +84,10 @@ public final class SignalHandler {
                 return;
             }
         }
-        if (call != null || proposer.isForgotten(task.getRequest().getTargetId())) {
-            String newestCallId = proposer.getAppliedState().getLegLocations().findCallId(signal.getLegId());
+        if (call != null
+                || proposer.isForgotten(
+                        task.getRequest().getTenant(), task.getRequest().getTargetId())) {
+            String newestCallId = locateMovedLeg(task.getRequest());
             nextCallId = newestCallId != null ? newestCallId : nextCallId;
         }
         if (nextCallId == null) {
@@ -118,7 +121,7 @@ public final class SignalHandler {
         if (!request.addressesConference() || newestCall.findLeg(legId) != null) {
             return null;
         }
-        String movedCallId = proposer.getAppliedState().getLegLocations().findCallId(legId);
+        String movedCallId = locateMovedLeg(request);
         if (movedCallId != null || !proposer.getAppliedState().isLocal(legId)) {
             return movedCallId;
         }
@@ -126,6 +129,19 @@ public final class SignalHandler {
         return creatingCall != null && creatingCall.getConferenceId().equals(request.getTargetId())
                 ? creatingCall.getCallId()
                 : null;
+    }
+
+    /** Returns the newest known call of the signal's leg, unless this shard can tell that the leg is another tenant's. */
+    private @Nullable String locateMovedLeg(ShardRequest request) {
+        String legId = request.getSignal().getLegId();
+        String callId = proposer.getAppliedState().getLegLocations().findCallId(legId);
+        return callId == null || isOfAnotherTenant(request, callId) || isOfAnotherTenant(request, legId)
+                ? null
+                : callId;
+    }
+
+    private boolean isOfAnotherTenant(ShardRequest request, String id) {
+        return proposer.getAppliedState().isLocal(id) && proposer.isOfAnotherTenant(request.getTenant(), id);
     }
 
     /** Follows the leg from its newest applied call through the joins and splits that are in flight. */
@@ -137,7 +153,7 @@ public final class SignalHandler {
                         new Reply.Forward(callId, signal.getCallSequence() == 0 ? 0 : signal.getAppliedVersion()));
                 return;
             }
-            WireCall call = proposer.resolveCall(callId);
+            WireCall call = proposer.resolveCall(task.getRequest().getTenant(), callId);
             if (call == null) {
                 proposer.reportMissingCall(task);
                 return;
@@ -299,11 +315,17 @@ public final class SignalHandler {
         return heldSignalsByLeg.getOrDefault(legId, List.of()).stream().anyMatch(signal -> isHangup(signal.task()));
     }
 
-    private static boolean isOfAnotherTrunk(ShardRequest request, WireCall call) {
-        WireLeg leg = request.getTrunk().isEmpty()
-                ? null
-                : call.findLeg(request.getSignal().getLegId());
-        return leg != null && !leg.hasTrunk(request.getTrunk());
+    /** A leg that has left {@code call} has no trunk there, so the call's tenant decides. */
+    private boolean isOfAnotherTrunk(ShardRequest request, WireCall call) {
+        if (request.getTrunk().isEmpty()) {
+            return false;
+        }
+        WireLeg leg = call.findLeg(request.getSignal().getLegId());
+        return leg != null
+                ? !leg.hasTrunk(request.getTrunk())
+                : node.cluster().hasCurrentSettings()
+                        && !call.isVisibleTo(Trunks.getTenant(
+                                request.getTrunk(), node.cluster().getTenantsByTrunk()));
     }
 
     private static boolean isHangup(RequestTask task) {
