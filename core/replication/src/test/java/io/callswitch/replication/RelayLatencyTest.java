@@ -37,6 +37,29 @@ class RelayLatencyTest extends RelayFixture {
         assertLearnersApplied(proposeEntries(45));
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"b", "c", "d"})
+    void pausedRelayDelaysOtherLearnersByUnder100Millis(String relayId) {
+        scenario.getMachine(relayId).pause();
+
+        assertOtherLearnersApplied(relayId, proposeEntries(10));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"b", "d"})
+    void relayThatPausesRepeatedlyDelaysOtherLearnersOnce(String relayId) {
+        for (int pauseIndex = 0; pauseIndex < 10; pauseIndex++) {
+            scenario.getMachine(relayId).pause();
+            long index = proposeEntries(9);
+            if (pauseIndex > 0) {
+                assertOtherLearnersApplied(relayId, index);
+            }
+            scenario.getMachine(relayId).resume();
+            proposeEntries(200);
+        }
+        assertThat(scenario.getCount("relay_timeouts")).isEqualTo(1);
+    }
+
     @Test
     void replacesAVoterThatProgressesButIsLate() {
         scenario.network.setConditions("a", "b", LinkConditions.createDefault().withDelay(350_000, 350_000));
@@ -57,6 +80,13 @@ class RelayLatencyTest extends RelayFixture {
         for (int step = 0; step < 30; step++) {
             assertLearnersApplied(proposeEntries(10));
         }
+    }
+
+    private void assertOtherLearnersApplied(String excludedId, long index) {
+        assertThat(getAppliedIndexes(LEARNERS.stream()
+                        .filter(nodeId -> !nodeId.equals(excludedId))
+                        .toList()))
+                .containsOnly(index);
     }
 
     private void assertLearnersApplied(long index) {

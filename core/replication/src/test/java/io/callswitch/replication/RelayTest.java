@@ -6,6 +6,7 @@ import static io.callswitch.replication.Scenario.VOTERS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.callswitch.replication.message.AppendReply;
+import io.callswitch.testkit.LinkConditions;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -29,8 +30,7 @@ class RelayTest extends RelayFixture {
 
         assertThat(sentCounts)
                 .containsEntry("a", 2 * 100)
-                .allSatisfy((nodeId, count) ->
-                        assertThat(count).isLessThanOrEqualTo(VOTERS.contains(nodeId) ? 2 * 100 : 100));
+                .allSatisfy((_, count) -> assertThat(count).isLessThanOrEqualTo(2 * 100));
     }
 
     @Test
@@ -73,6 +73,23 @@ class RelayTest extends RelayFixture {
         assertLearnersApplied(proposeEntries(100));
 
         assertThat(sentCounts).containsEntry("a", 2 * 200);
+    }
+
+    @Test
+    void slowLearnersAddNoCopyToAnyVoter() {
+        LinkConditions slow = LinkConditions.createDefault().withDelay(250_000, 250_000);
+        for (String learnerId : LEARNERS) {
+            Stream.concat(Stream.of("b", "c"), LEARNERS.stream())
+                    .forEach(relayId -> scenario.network.setConditions(relayId, learnerId, slow));
+        }
+        proposeEntries(500);
+        Map<String, Integer> sentCounts = countSentEntries();
+
+        proposeEntries(500);
+
+        assertThat(sentCounts).containsEntry("a", 2 * 500);
+        // A change of relay repeats the entries that were in flight.
+        assertThat(sentCounts.get("b") + sentCounts.get("c")).isLessThan(5 * 500);
     }
 
     @Test

@@ -14,7 +14,7 @@ public enum Counter {
     APPENDS_DROPPED("Appends dropped because the storage or the state machine was backlogged."),
     CORRUPT_APPENDS("Appends dropped because an entry failed its checksum."),
     APPENDS_RELAYED("Appends that a follower sent to a learner."),
-    RELAY_TIMEOUTS("Learners that got another route because their relay failed."),
+    RELAY_TIMEOUTS("Relays that were replaced because they were slow, or failed for a learner."),
     LOG_TRUNCATIONS("Uncommitted log suffixes that a leader overwrote."),
     CATCH_UP_READS("Disk reads of entries for a lagging replica."),
     SNAPSHOTS_CAPTURED("Snapshots captured from a local state machine."),

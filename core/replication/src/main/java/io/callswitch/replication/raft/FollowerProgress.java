@@ -40,6 +40,10 @@ public final class FollowerProgress {
         return matchIndex;
     }
 
+    long getConfirmedCommitIndex() {
+        return confirmedCommitIndex;
+    }
+
     int getRewindCount() {
         return rewindCount;
     }

@@ -252,7 +252,7 @@ final class Leader implements Role {
         recentCommitIndex = previousTickCommitIndex;
         previousTickCommitIndex = log.getCommitIndex();
         boolean busy = syncedIndex < log.getLastIndex() || recentCommitIndex < log.getLastIndex();
-        busy |= router.onTick(relayedCommitIndex);
+        busy |= router.onTick();
         busy |= replicators.onTick();
         busy |= transfer.onTick();
         busy |= membership.onTick();
@@ -278,6 +278,7 @@ final class Leader implements Role {
     @Override
     public void close() {
         closed = true;
+        router.close();
         node.directory.withdrawLeadership(group.getGroupId());
         group.requestTicks();
         replicators.getAll().forEach(Replicator::close);

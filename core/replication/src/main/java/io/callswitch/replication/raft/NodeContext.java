@@ -22,7 +22,7 @@ public final class NodeContext {
     public final ReplicationSettings settings;
     public final PeerTable peers;
     final String nodeId;
-    final Scheduler scheduler;
+    public final Scheduler scheduler;
     final Storage storage;
 
     final PeerOutbox outbox;

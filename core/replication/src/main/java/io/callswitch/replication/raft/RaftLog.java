@@ -131,7 +131,7 @@ public final class RaftLog {
         return new LogPosition(hardState.getRemovalTerm(), hardState.getRemovalIndex());
     }
 
-    long getSnapshotIndex() {
+    public long getSnapshotIndex() {
         return snapshotIndex;
     }
 

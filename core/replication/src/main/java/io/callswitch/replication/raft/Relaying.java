@@ -50,7 +50,9 @@ public interface Relaying {
 
         void onRelayStalled(Replicator learner);
 
-        /** Returns whether it needs another tick. A member that keeps up has acknowledged {@code dueIndex}. */
-        boolean onTick(long dueIndex);
+        /** Returns whether it needs another tick. */
+        boolean onTick();
+
+        void close();
     }
 }

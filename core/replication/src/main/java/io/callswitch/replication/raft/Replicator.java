@@ -41,8 +41,13 @@ public final class Replicator implements AppendSender.Source {
         return appends.getStorageId();
     }
 
-    public long getMatchIndex() {
+    long getMatchIndex() {
         return progress.getMatchIndex();
+    }
+
+    /** Returns the commit index in the member's latest acknowledgment, which waits for no sync. */
+    public long getConfirmedCommitIndex() {
+        return progress.getConfirmedCommitIndex();
     }
 
     long getConfirmedReadSequence() {
@@ -87,7 +92,7 @@ public final class Replicator implements AppendSender.Source {
                 || appends.hasNewSession();
     }
 
-    void requestProbe() {
+    public void requestProbe() {
         appends.requestProbe();
         group.requestFlush();
     }

@@ -23,7 +23,7 @@ final class AppendRelay {
 
     /** A learner's first reply starts its replication. */
     void handleReply(Peer sender, AppendReply reply) {
-        Learner learner = getOrAddLearner(sender);
+        Learner learner = getOrAddLearner(sender, reply.getCommitIndex());
         learner.ticksSinceReply = 0;
         learner.appends.handleReply(reply);
         group.requestFlush();
@@ -59,13 +59,13 @@ final class AppendRelay {
         return busy;
     }
 
-    private Learner getOrAddLearner(Peer peer) {
+    private Learner getOrAddLearner(Peer peer, long learnerCommitIndex) {
         for (Learner learner : learners) {
             if (learner.appends.getStorageId() == peer.getStorageId()) {
                 return learner;
             }
         }
-        learners.add(new Learner(peer));
+        learners.add(new Learner(peer, learnerCommitIndex));
         return learners.getLast();
     }
 
@@ -81,8 +81,10 @@ final class AppendRelay {
         final AppendSender appends;
         int ticksSinceReply;
 
-        Learner(Peer peer) {
-            this.appends = new AppendSender(group, peer, peer.getStorageId(), getSendLimit(), this);
+        /** Committed entries match, so the first append needs no probe before it. */
+        Learner(Peer peer, long learnerCommitIndex) {
+            long firstIndex = Math.max(group.getLog().getSnapshotIndex(), Math.min(learnerCommitIndex, getSendLimit()));
+            this.appends = new AppendSender(group, peer, peer.getStorageId(), firstIndex, this);
         }
 
         @Override
