@@ -15,6 +15,10 @@
   </properties>
   <dependencies>
     <dependency>
+      <groupId>com.github.luben</groupId>
+      <artifactId>zstd-jni</artifactId>
+    </dependency>
+    <dependency>
       <groupId>io.callswitch</groupId>
       <artifactId>callswitch-protocol</artifactId>
       <version>${project.version}</version>

@@ -111,6 +111,10 @@ final class SiteMonitor {
                 topology.getMembersList().stream().map(Member::getNode).toList(),
                 replication::getRoundTripMicros);
         updateReplication();
+        topology.getMembersList().stream()
+                .map(Topologies::getId)
+                .filter(sites::isDistant)
+                .forEach(environment.network()::compressLink);
         distantVoterIds =
                 replication.getPeerVoterIds().stream().filter(sites::isDistant).toList();
         maxRoundTripMicros = namedSites.stream()

@@ -101,6 +101,11 @@ public final class RoutedNetwork implements Network {
     }
 
     @Override
+    public void compressLink(String nodeId) {
+        links.compressLink(nodeId);
+    }
+
+    @Override
     public void addPeer(String nodeId, String address) {
         if (!nodeId.equals(environment.nodeId())) {
             if (memberIds.isEmpty() && !routes.isEmpty()) {

@@ -24,6 +24,9 @@ public interface Network {
         return false;
     }
 
+    /** Compresses what the current connection to a node sends, which trades CPU time for bandwidth. Idempotent. */
+    default void compressLink(String nodeId) {}
+
     /** Keeps a connection to the node at {@code address} ({@code host:port}) from now on. Idempotent. */
     void addPeer(String nodeId, String address);
 

@@ -5,7 +5,6 @@ import io.callswitch.assembly.Genesis;
 import io.callswitch.controller.proto.GenesisPlan;
 import io.callswitch.conversion.DirectoryConverter;
 import io.callswitch.server.config.NodeConfig;
-import io.callswitch.server.config.NodeRole;
 import io.callswitch.server.monitoring.Logging;
 import io.callswitch.storage.WalStorage;
 import io.callswitch.transport.affinity.ThreadPinning;
@@ -54,9 +53,7 @@ public final class NodeMain {
         NodeConfig config = Preloader.runWhilePreloading(() -> NodeConfig.read(configFiles));
         Logging.startJsonLog(config.nodeId(), config.logLevel());
         Preloader.startPrefetchingLog(config.dataDir());
-        if (config.roles().contains(NodeRole.SEQUENCER) || config.roles().contains(NodeRole.GATEWAY)) {
-            loadZstandard();
-        }
+        loadZstandard();
         try (FileDisk disk = FileDisk.open(config.dataDir())) {
             DirectoryConverter.createDefault().convertDirectory(disk);
         }
@@ -109,7 +106,7 @@ public final class NodeMain {
         }
     }
 
-    /** The feed is compressed only at high rates, so a lazy load would stall or stop every replica at the first peak. */
+    /** The feed is compressed only at high rates, and a link only if it is distant, so a lazy load would stall or stop a running node. */
     private static void loadZstandard() {
         try {
             Zstd.compress(new byte[1]);

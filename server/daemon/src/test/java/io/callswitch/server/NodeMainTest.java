@@ -16,8 +16,8 @@ class NodeMainTest {
     Path directory;
 
     @ParameterizedTest
-    @ValueSource(strings = {"sequencer", "gateway"})
-    void refusesToStartAFeedReplicaThatCannotLoadZstandard(String role) throws IOException, InterruptedException {
+    @ValueSource(strings = {"switch", "sequencer", "gateway"})
+    void refusesToStartANodeThatCannotLoadZstandard(String role) throws IOException, InterruptedException {
         Path config =
                 Files.writeString(directory.resolve("node.yaml"), """
                 node_id: node-1

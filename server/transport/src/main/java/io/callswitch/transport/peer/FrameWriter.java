@@ -21,6 +21,7 @@ final class FrameWriter {
     private final FlushTask flushTask;
     private ByteBuffer batch = ByteBuffer.allocate(INITIAL_BATCH_BYTES);
     private @Nullable DirectOutput directOutput;
+    private @Nullable LinkCompressor compressor;
 
     FrameWriter(Channel socket, EventLoopScheduler scheduler) {
         this.socket = socket;
@@ -35,6 +36,21 @@ final class FrameWriter {
     /** Bypasses the pipeline from now on. The TLS handshake, if any, must have finished. */
     void enableDirectOutput() {
         directOutput = new DirectOutput(socket);
+    }
+
+    /** Compresses the batches from now on. The peer must read format 4. */
+    void enableCompression() {
+        if (compressor == null && socket.isActive()) {
+            compressor = new LinkCompressor();
+        }
+    }
+
+    /** Frees the native memory, once the socket has closed. */
+    void releaseCompressor() {
+        if (compressor != null) {
+            compressor.close();
+            compressor = null;
+        }
     }
 
     void writeFrame(int channelNumber, MessageLite message) {
@@ -66,6 +82,9 @@ final class FrameWriter {
                 : socket.alloc().directBuffer(byteCount);
         bytes.writeBytes(batch.array(), batch.arrayOffset(), byteCount);
         batch = batch.capacity() > MAX_RETAINED_BYTES ? ByteBuffer.allocate(INITIAL_BATCH_BYTES) : batch.clear();
+        if (compressor != null && LinkCompressor.isCompressible(byteCount)) {
+            bytes = compressor.compressBatch(bytes);
+        }
         if (directOutput != null) {
             directOutput.sendBytes(bytes, bytes::retain);
             directOutput.completeSend();

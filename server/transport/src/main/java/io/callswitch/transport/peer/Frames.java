@@ -17,8 +17,11 @@ final class Frames {
     /** Carries the handshake, and afterwards pings. */
     static final int CONTROL_CHANNEL = 0;
 
-    /** The only channel whose payload is not Protocol Buffers. */
+    /** Its payload is a {@code RoundMarker}, and not Protocol Buffers. */
     static final int MARKER_CHANNEL = 255;
+
+    /** Its payload is a 32-bit length, and a part of the connection's Zstandard stream with that many bytes of whole frames. */
+    static final int COMPRESSED_CHANNEL = 254;
 
     static final int CHANNEL_COUNT = 256;
 

@@ -18,6 +18,7 @@ import java.net.ProtocolException;
 import java.net.SocketTimeoutException;
 import java.util.HexFormat;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** One socket to a peer: framing, the handshake and detection of a half-open connection. */
 final class PeerConnection extends ByteToMessageDecoder {
@@ -29,6 +30,7 @@ final class PeerConnection extends ByteToMessageDecoder {
     private final Listener listener;
     private final FrameWriter writer;
     private final RoundBarrier.Link roundLink;
+    private @Nullable LinkDecompressor decompressor;
     private boolean authenticated;
     private boolean closed;
     private boolean sentInInterval;
@@ -105,6 +107,10 @@ final class PeerConnection extends ByteToMessageDecoder {
         return writer.getUnsentBytes();
     }
 
+    void enableCompression() {
+        writer.enableCompression();
+    }
+
     void sendFrame(io.callswitch.runtime.Channel.Id channelId, MessageLite message) {
         sentInInterval = true;
         writer.writeFrame(channelId.getNumber(), message);
@@ -142,6 +148,15 @@ final class PeerConnection extends ByteToMessageDecoder {
     }
 
     @Override
+    protected void handlerRemoved0(ChannelHandlerContext context) {
+        closed = true;
+        writer.releaseCompressor();
+        if (decompressor != null) {
+            decompressor.close();
+        }
+    }
+
+    @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
         closeAfterFailure(cause);
     }
@@ -152,16 +167,41 @@ final class PeerConnection extends ByteToMessageDecoder {
             idleIntervalCount = 0;
         }
         try {
-            while (!closed && hasCompleteFrame(input)) {
-                int length = input.readInt();
-                int channelNumber = input.readUnsignedByte();
-                handleFrame(channelNumber, input.readSlice(length));
-            }
+            handleFrames(input, /* decompressed= */ false);
         } catch (IOException exception) {
             closeAfterFailure(exception);
         }
         if (closed) {
             input.skipBytes(input.readableBytes());
+        }
+    }
+
+    private void handleFrames(ByteBuf input, boolean decompressed) throws IOException {
+        while (!closed && hasCompleteFrame(input)) {
+            int length = input.readInt();
+            int channelNumber = input.readUnsignedByte();
+            ByteBuf payload = input.readSlice(length);
+            if (channelNumber == Frames.COMPRESSED_CHANNEL && authenticated && !trunk && !decompressed) {
+                handleCompressedBatch(payload);
+            } else {
+                handleFrame(channelNumber, payload);
+            }
+        }
+    }
+
+    private void handleCompressedBatch(ByteBuf payload) throws IOException {
+        if (decompressor == null) {
+            decompressor = new LinkDecompressor();
+        }
+        ByteBuf batch = decompressor.decompressBatch(payload);
+        try {
+            handleFrames(batch, /* decompressed= */ true);
+            if (!closed && batch.isReadable()) {
+                throw new ProtocolException(
+                        "a compressed batch ends with " + batch.readableBytes() + " bytes of a frame");
+            }
+        } finally {
+            batch.release();
         }
     }
 

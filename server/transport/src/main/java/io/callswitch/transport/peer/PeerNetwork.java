@@ -136,6 +136,14 @@ public final class PeerNetwork implements Network {
     }
 
     @Override
+    public void compressLink(String nodeId) {
+        PeerConnection connection = connections.get(nodeId);
+        if (connection != null && formats.canWriteFormat4()) {
+            connection.enableCompression();
+        }
+    }
+
+    @Override
     public void addPeer(String nodeId, String address) {
         if (nodeId.equals(credentials.peerId())) {
             return;

@@ -56,6 +56,22 @@ class PeerNetworkTest {
     }
 
     @Test
+    void deliversCompressedAndUncompressedBatchesInOrder() {
+        Peer listener = startPeer("a");
+        Peer dialer = startPeer("b");
+        dialer.connectTo(listener);
+        listener.scheduler.runAndWait(() -> {
+            listener.network.getFormats().raiseActiveFormat(4);
+            listener.network.compressLink("b");
+        });
+        List<String> texts = IntStream.of(0, 20_000, 5, 500, 3_000_000, 700_000, 9)
+                .mapToObj("x"::repeat)
+                .toList();
+        texts.forEach(text -> listener.sendText("b", REQUESTS, text));
+        dialer.waitForMessages(texts.stream().map(text -> "a:" + text).toList());
+    }
+
+    @Test
     void deliversToItselfOutsideTheSendCall() {
         Peer peer = startPeer("a");
         peer.scheduler.runAndWait(() -> {
