@@ -10,8 +10,10 @@ public final class RoundClock {
     /** How far two clocks may drift apart between two samples. */
     private static final long MAX_DRIFT_MICROS = 50;
 
-    /** Each node sends the feed's leader a message in every round, so the rounds of a larger cluster are longer. */
-    private static final int MAX_NODE_COUNT_AT_MIN_INTERVAL = 36;
+    /** Each round costs every node a sync and several messages, however few events it has. See journal/decisions/load-following-rounds.md. */
+    private static final int MAX_NODE_COUNT_AT_MIN_INTERVAL = 18;
+    /** Each node sends the feed's leader a message in every round, so the rounds of a still larger cluster grow with it. */
+    private static final int NODE_COUNT_PER_MIN_INTERVAL = 36;
 
     private final LongSupplier monotonicClock;
     private final LongSupplier wallClock;
@@ -50,7 +52,8 @@ public final class RoundClock {
     }
 
     public void setNodeCount(int nodeCount) {
-        sizeFactor = Integer.highestOneBit(2 * Math.ceilDiv(nodeCount, MAX_NODE_COUNT_AT_MIN_INTERVAL) - 1);
+        int leaderFactor = Integer.highestOneBit(2 * Math.ceilDiv(nodeCount, NODE_COUNT_PER_MIN_INTERVAL) - 1);
+        sizeFactor = Math.max(leaderFactor, nodeCount > MAX_NODE_COUNT_AT_MIN_INTERVAL ? 2 : 1);
     }
 
     /** Records that the reference's clock showed {@code referenceMicros} at some instant of the last {@code roundTripMicros}. */

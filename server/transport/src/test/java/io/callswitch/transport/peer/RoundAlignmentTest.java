@@ -28,7 +28,7 @@ class RoundAlignmentTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"6, 3000", "36, 3000", "37, 6000", "73, 12000", "144, 12000", "1000, 24000"})
+    @CsvSource({"6, 3000", "18, 3000", "19, 6000", "72, 6000", "73, 12000", "144, 12000", "1000, 24000"})
     void lengthensTheRoundsOfALargeCluster(int nodeCount, long expectedMicros) {
         IntStream.range(1, nodeCount).forEach(index -> alignment.addNode("node-" + index));
 
