@@ -4,6 +4,7 @@ import com.sun.management.GarbageCollectionNotificationInfo;
 import com.sun.management.HotSpotDiagnosticMXBean;
 import com.sun.management.ThreadMXBean;
 import java.lang.management.ManagementFactory;
+import java.util.Objects;
 import javax.management.Notification;
 import javax.management.NotificationEmitter;
 import javax.management.openmbean.CompositeData;
@@ -19,6 +20,12 @@ final class HeapSizer {
     /** The headroom lasts this long at the recent allocation rate. A busy node would otherwise collect without a pause. */
     private static final long CYCLE_INTERVAL_SECONDS = 6;
 
+    /** More would save under a tenth of a core, and a virtual machine takes about 5 s to touch each new GiB. */
+    private static final long MAX_HEADROOM_BYTES = 2L << 30;
+    /** The heap grows by this much a cycle at most, into memory that {@link HeapPages} has prepared. */
+    private static final long MAX_GROWTH_BYTES = 512L << 20;
+    /** A smaller heap grows by page faults, so that a start or an idle node prepares nothing. */
+    private static final long MIN_PREPARED_HEAP_BYTES = 2 * MIN_HEADROOM_BYTES;
     /** ZGC starts this many major cycles at fixed fractions of its limit. A low limit gets them done before the traffic. */
     private static final int WARM_UP_CYCLE_COUNT = 3;
 
@@ -30,6 +37,8 @@ final class HeapSizer {
     private long retainedBytes;
     private long softMaxBytes;
     private int warmUpCycleCount;
+    /** The notifications of earlier cycles wait in a queue during a major one, and then show garbage that it has collected. */
+    private long lastMajorEndMillis;
 
     private HeapSizer() {}
 
@@ -39,7 +48,7 @@ final class HeapSizer {
         if (sizer.options.getVMOption("UseZGC").getValue().equals("true")
                 && ManagementFactory.getRuntimeMXBean().getInputArguments().stream()
                         .noneMatch(argument -> argument.startsWith("-XX:SoftMaxHeapSize"))) {
-            sizer.resizeHeap(/* afterMajorCycle= */ true);
+            sizer.resizeHeap();
             for (var collector : ManagementFactory.getGarbageCollectorMXBeans()) {
                 if (collector.getName().endsWith("Cycles")) {
                     boolean major = collector.getName().contains("Major");
@@ -53,7 +62,8 @@ final class HeapSizer {
 
     /** The headroom for {@code allocatedBytesPerSecond} takes at most a quarter of {@code maxHeapBytes}. */
     static long computeHeapBytes(long retainedBytes, long allocatedBytesPerSecond, long maxHeapBytes) {
-        long allocationBytes = Math.min(CYCLE_INTERVAL_SECONDS * allocatedBytesPerSecond, maxHeapBytes / 4);
+        long allocationBytes = Math.min(
+                CYCLE_INTERVAL_SECONDS * allocatedBytesPerSecond, Math.min(MAX_HEADROOM_BYTES, maxHeapBytes / 4));
         return retainedBytes * 3 / 2 + Math.max(MIN_HEADROOM_BYTES, allocationBytes);
     }
 
@@ -71,29 +81,39 @@ final class HeapSizer {
     }
 
     private synchronized void handleCycle(Notification notification, boolean major) {
-        if (GarbageCollectionNotificationInfo.from((CompositeData) notification.getUserData())
-                .getGcCause()
-                .equals("Warmup")) {
+        var cycle = GarbageCollectionNotificationInfo.from((CompositeData) notification.getUserData());
+        if (cycle.getGcCause().equals("Warmup")) {
             warmUpCycleCount++;
         }
-        resizeHeap(major);
+
+        // The young generation is mostly what was allocated during the cycle, and a minor cycle leaves the old one's
+        // garbage.
+        long oldBytes = Objects.requireNonNull(
+                        cycle.getGcInfo().getMemoryUsageAfterGc().get("ZGC Old Generation"))
+                .getUsed();
+        retainedBytes = major ? oldBytes : Math.min(retainedBytes, oldBytes);
+        resizeHeap();
+        if (oldBytes > (retainedBytes + softMaxBytes) / 2 && cycle.getGcInfo().getStartTime() >= lastMajorEndMillis) {
+            // Under ZGC this is a concurrent major cycle, and blocks only the notification thread.
+            System.gc();
+            lastMajorEndMillis = ManagementFactory.getRuntimeMXBean().getUptime();
+        }
     }
 
-    private synchronized void resizeHeap(boolean afterMajorCycle) {
+    private synchronized void resizeHeap() {
         var heap = ManagementFactory.getMemoryMXBean().getHeapMemoryUsage();
-        // A minor cycle leaves the old generation's garbage, which must not count as retained.
-        retainedBytes = afterMajorCycle ? heap.getUsed() : Math.min(retainedBytes, heap.getUsed());
         long minBytes = warmUpCycleCount < WARM_UP_CYCLE_COUNT ? 0 : heap.getInit();
         long heapBytes = Math.clamp(
                 computeHeapBytes(retainedBytes, sampleAllocationRate(), heap.getMax()), minBytes, heap.getMax());
+        long currentBytes = Math.max(softMaxBytes, heap.getCommitted());
+        heapBytes = Math.min(heapBytes, currentBytes + MAX_GROWTH_BYTES);
+        if (heapBytes > currentBytes && heapBytes > MIN_PREPARED_HEAP_BYTES) {
+            HeapPages.prepareGrowth(heap.getCommitted(), heapBytes);
+        }
         // Ignoring small decreases halves the number of collections; see journal/decisions/node-jvm.md.
         if (heapBytes > softMaxBytes || heapBytes < softMaxBytes * 2 / 3) {
             softMaxBytes = heapBytes;
             options.setVMOption("SoftMaxHeapSize", Long.toString(heapBytes));
-        }
-        if (heap.getUsed() > (retainedBytes + softMaxBytes) / 2) {
-            // Under ZGC this is a concurrent major cycle, and blocks only the notification thread.
-            System.gc();
         }
     }
 }
