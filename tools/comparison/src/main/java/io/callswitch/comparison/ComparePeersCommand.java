@@ -4,6 +4,7 @@ import io.callswitch.cli.testing.BenchCommand;
 import io.callswitch.cli.testing.JsonOutput;
 import io.callswitch.comparison.broker.Tunings;
 import io.callswitch.launcher.LaunchException;
+import io.callswitch.transport.affinity.ThreadPinning;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -91,6 +92,8 @@ final class ComparePeersCommand implements Callable<Integer> {
         List<SystemUnderTest> systems = createSystems();
         var report = new Report(mode);
         output.checkFile();
+        // The peers' clients get the same placement as callswitch's load generator.
+        ThreadPinning.start();
         var comparison = new Comparison(mode, systems, run -> {
             spec.commandLine().getErr().println(Report.formatRun(run));
             if (printProfile && run.measurement() != null && run.measurement().serverProfile() != null) {

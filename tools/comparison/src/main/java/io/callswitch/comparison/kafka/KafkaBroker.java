@@ -5,6 +5,7 @@ import io.callswitch.comparison.broker.PeerSites;
 import io.callswitch.comparison.broker.Servers;
 import io.callswitch.comparison.broker.Tuning;
 import io.callswitch.launcher.LaunchException;
+import io.callswitch.transport.affinity.ThreadPinning;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -80,6 +81,7 @@ public final class KafkaBroker implements Broker {
         // Blocks until the group's coordinator is ready, which would otherwise take part of the warm-up.
         partitions.forEach(consumer::position);
         consumerThreads.execute(() -> {
+            ThreadPinning.registerEventLoop();
             try {
                 while (!consumerThreads.isShutdown()) {
                     consumer.poll(POLL_TIMEOUT).forEach(event -> handler.accept(event.value()));

@@ -3,6 +3,7 @@ package io.callswitch.comparison.load;
 import io.callswitch.bench.measurement.Latency;
 import io.callswitch.bench.measurement.RunClock;
 import io.callswitch.comparison.broker.Broker;
+import io.callswitch.transport.affinity.ThreadPinning;
 import java.util.LongSummaryStatistics;
 import java.util.PrimitiveIterator;
 import org.HdrHistogram.Histogram;
@@ -23,6 +24,7 @@ public final class Publisher {
 
     /** Publishes one producer's events. Blocks until the last arrival, or until the thread is interrupted. */
     public void publishEvents(Arrivals arrivals, int producerIndex) {
+        ThreadPinning.registerEventLoop();
         PrimitiveIterator.OfLong times = arrivals.streamMicros().iterator();
         PrimitiveIterator.OfInt keys = events.iterateKeys();
         for (int id = 0; times.hasNext() && !Thread.currentThread().isInterrupted(); id++) {
