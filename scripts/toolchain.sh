@@ -40,17 +40,21 @@ select_jdk() {
   export JAVA_HOME=$installed_jdk
 }
 
-# Prints a load generator's JVM options. Its collector pauses and page faults would count as the cluster's latency.
+# Prints the JVM options of a load generator that has the arguments $@. Its collector pauses and page faults would count as the cluster's latency.
 print_generator_options() {
+  local heap_gib=$(($(getconf _NPROCESSORS_ONLN) / 2)) free_percent=45
+  heap_gib=$((heap_gib < 5 ? 5 : heap_gib > 16 ? 16 : heap_gib))
+  # Each collection scans every live call, so a high rate needs fewer of them. Compressed pointers end at 32 GiB.
+  if [[ $* =~ --scale[=\ ]([0-9]+) ]] && ((10#${BASH_REMATCH[1]} > 4)); then
+    heap_gib=$((2 * heap_gib - 1)) free_percent=30
+  fi
   local collector="ShenandoahGC -XX:ShenandoahGCMode=generational -XX:+UnlockExperimentalVMOptions"
   collector+=" -XX:ShenandoahGenerationalMaxTenuringAge=1 -XX:ShenandoahControlIntervalMin=10"
   # By default, the first cycles start with 70% of the heap free, and those of the old generation at 10% of the heap.
-  collector+=" -XX:ShenandoahInitFreeThreshold=45 -XX:ShenandoahIgnoreOldGrowthBelowPercentage=50"
+  collector+=" -XX:ShenandoahInitFreeThreshold=$free_percent -XX:ShenandoahIgnoreOldGrowthBelowPercentage=50"
   if [[ $(<"$JAVA_HOME/release") == *'IMPLEMENTOR="Oracle'* ]]; then
     collector=ZGC # Oracle's builds have no Shenandoah.
   fi
-  local heap_gib=$(($(getconf _NPROCESSORS_ONLN) / 2))
-  heap_gib=$((heap_gib < 5 ? 5 : heap_gib > 16 ? 16 : heap_gib))
   echo "-XX:+Use$collector -XX:+UseTransparentHugePages -XX:+UseCompactObjectHeaders" \
     "-XX:InitialRAMPercentage=25 -XX:ErgoHeapSizeLimit=${heap_gib}g -XX:+AlwaysPreTouch" \
     "-Dio.netty.leakDetection.level=disabled"

@@ -12,6 +12,7 @@ import io.callswitch.client.consumer.ConsumerListener;
 import io.callswitch.client.consumer.EventConsumer;
 import io.callswitch.client.model.CallswitchException;
 import io.callswitch.client.model.Event;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.net.URI;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -21,12 +22,11 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** One consumer whose connections, events and acknowledgments are recorded in the checker. It connects at {@link #start}. */
 final class CheckedConsumer implements ConsumerListener {
-    private static final ThreadLocal<EventBatch> BATCHES = ThreadLocal.withInitial(EventBatch::new);
+    private static final ThreadLocal<Buffers> BUFFERS = ThreadLocal.withInitial(Buffers::new);
     private static final Executor HANDLER_THREADS = Thread::startVirtualThread;
 
     final StreamSpecification specification;
@@ -36,20 +36,30 @@ final class CheckedConsumer implements ConsumerListener {
     private final RunClock clock;
     private final Function<CallswitchClient, ConsumerBuilder> configuration;
     private final long registeredOffset;
-    private final ObjLongConsumer<Event> measurement;
+    private final Measurement measurement;
     private final Consumer<CallswitchException> disconnectListener;
     private volatile @Nullable EventConsumer consumer;
     private volatile long firstConnectionMicros = Long.MAX_VALUE;
     private volatile long lastReconnectMicros;
 
-    /** {@code measurement} gets each event and the time at which it reached its handler. It runs on the I/O thread, unless the group has a {@code handler}. */
+    /** Gets each event and the time at which it reached its handler. It runs on the I/O thread, unless the group has a {@code handler}. */
+    interface Measurement {
+        void recordDelivery(Event event, long actionTag, long receivedMicros);
+    }
+
+    /** What one thread collects about the events of a read. */
+    private static final class Buffers {
+        final EventBatch batch = new EventBatch();
+        final LongArrayList actionTags = new LongArrayList();
+    }
+
     CheckedConsumer(
             StreamSpecification specification,
             Checker checker,
             long afterOffset,
             RunClock clock,
             Function<CallswitchClient, ConsumerBuilder> configuration,
-            ObjLongConsumer<Event> measurement,
+            Measurement measurement,
             Consumer<CallswitchException> disconnectListener) {
         this.disconnectListener = disconnectListener;
         this.specification = specification;
@@ -140,23 +150,26 @@ final class CheckedConsumer implements ConsumerListener {
 
     /** Takes the events of one read. Their time is that after all are hashed, which understates no latency. */
     private void handleInPlace(List<Event> events) {
-        EventBatch batch = BATCHES.get();
+        Buffers buffers = BUFFERS.get();
         for (int index = 0; index < events.size(); index++) {
             ByteBuffer json = events.get(index).getBuffer();
+            int start = json.arrayOffset() + json.position();
             int end = json.arrayOffset() + json.limit();
-            batch.addEvent(json.array(), end - json.remaining(), end);
+            buffers.batch.addEvent(json.array(), start, end);
+            buffers.actionTags.add(clock.getTagCodec().findTag(json.array(), start, end));
         }
         long receivedMicros = clock.getMicros();
         for (int index = 0; index < events.size(); index++) {
-            measurement.accept(events.get(index), receivedMicros);
+            measurement.recordDelivery(events.get(index), buffers.actionTags.getLong(index), receivedMicros);
         }
-        recorder.recordEvents(batch);
-        batch.clear();
+        recorder.recordEvents(buffers.batch);
+        buffers.batch.clear();
+        buffers.actionTags.clear();
     }
 
     private void handleWithDelay(Event event, ConsumerGroup.Handler handler) throws InterruptedException {
         long startOrdinal = Objects.requireNonNull(parallelRecorder).recordHandlerStart();
-        measurement.accept(event, clock.getMicros());
+        measurement.recordDelivery(event, clock.getTagCodec().findTag(event.getBytes()), clock.getMicros());
         Thread.sleep(handler.drawDuration(ThreadLocalRandom.current()));
         parallelRecorder.recordHandlerEnd(event.getBytes(), startOrdinal);
     }

@@ -10,7 +10,6 @@ import io.callswitch.checker.Checker;
 import io.callswitch.client.CallswitchClient;
 import io.callswitch.client.consumer.ConsumerBuilder;
 import io.callswitch.client.consumer.EventConsumer;
-import io.callswitch.client.model.Event;
 import io.callswitch.launcher.LaunchException;
 import java.time.Duration;
 import java.time.Instant;
@@ -26,7 +25,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
-import java.util.function.ObjLongConsumer;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -330,13 +328,12 @@ public final class ConsumerFleet implements AutoCloseable {
         return group.partitions() > 1 ? builder.partition(stream.partitionIndex()) : builder;
     }
 
-    private ObjLongConsumer<Event> createMeasurement(
+    private CheckedConsumer.Measurement createMeasurement(
             StreamSpecification stream, ConsumerThreads.ConsumerThread thread, boolean countsFeed) {
         DeliveryStatistics statistics = thread.statistics();
         DeliveryStatistics.Group group = statistics.addConsumer(stream.groupName(), stream.site(), stream.live());
         boolean onIoThread = stream.group().handler() == null;
-        return (event, receivedMicros) -> {
-            long actionTag = clock.getTagCodec().findTag(event.getBuffer());
+        return (event, actionTag, receivedMicros) -> {
             if (onIoThread) {
                 statistics.recordDelivery(group, actionTag, receivedMicros, clock);
             } else {

@@ -1,6 +1,5 @@
 package io.callswitch.bench.measurement;
 
-import java.nio.ByteBuffer;
 import java.util.HexFormat;
 import java.util.stream.IntStream;
 
@@ -36,15 +35,13 @@ public record ActionTagCodec(char clockId) {
 
     /** Returns this run's action tag in an event's JSON, or {@link #ABSENT}. */
     public long findTag(byte[] json) {
-        return findTag(ByteBuffer.wrap(json));
+        return findTag(json, 0, json.length);
     }
 
-    public long findTag(ByteBuffer event) {
-        int start = event.arrayOffset() + event.limit() - EVENT_SUFFIX_LENGTH - LENGTH;
-        byte[] json = event.array();
-        if (start < event.arrayOffset() + event.position()
-                || json[start] != MARKER
-                || parseDigits(json, start + 1, CLOCK_DIGIT_COUNT) != clockId) {
+    /** Does the same for the event from {@code eventStart} to {@code eventEnd}. */
+    public long findTag(byte[] json, int eventStart, int eventEnd) {
+        int start = eventEnd - EVENT_SUFFIX_LENGTH - LENGTH;
+        if (start < eventStart || json[start] != MARKER || parseDigits(json, start + 1, CLOCK_DIGIT_COUNT) != clockId) {
             return ABSENT;
         }
         return parseDigits(json, start + 1 + CLOCK_DIGIT_COUNT, VALUE_DIGIT_COUNT);
