@@ -4,7 +4,11 @@ import static io.callswitch.replication.Scenario.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
+import io.callswitch.testkit.Envelope;
+import io.callswitch.testkit.MessageInterceptor;
 import io.callswitch.testkit.SimulatedMachine;
+import io.callswitch.testkit.SimulatedNetwork;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -74,6 +78,28 @@ class ClusterClockTest {
                         .isCloseTo(scenario.getReplication(nodeId).getClusterTimeMicros(), within(5 * MILLISECOND));
             }
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void ignoresHeartbeatsThatWaitedInCutLinks(boolean bothDirections) {
+        startNodes(4);
+        var heldMessages = new ArrayList<Envelope>();
+        MessageInterceptor cut = envelope -> {
+            boolean held = envelope.receiverId().equals("a")
+                    || (bothDirections && envelope.senderId().equals("a"));
+            return !(held && heldMessages.add(envelope));
+        };
+        SimulatedNetwork network = scenario.simulation.getNetwork();
+        network.addInterceptor(cut);
+        scenario.simulation.runFor(8 * SECOND);
+
+        for (int index = 0; index < heldMessages.size(); index++) {
+            network.injectMessage(heldMessages.get(index), index * MILLISECOND);
+        }
+        assertClusterErrorThroughout(heldMessages.size(), 0);
+        network.removeInterceptor(cut);
+        assertClusterErrorThroughout(5_000, 0);
     }
 
     private List<String> startNodes(int nodeCount) {

@@ -13,6 +13,9 @@ import java.util.stream.Collectors;
  * clock that steps votes for the current median during {@code SETTLING_TICKS}, and its next heartbeat discards its earlier samples.
  * A counted sample is younger than the failure timeout, which is shorter than {@code SETTLING_TICKS}. So all clocks whose
  * samples move the median were wrong together, at the time of the oldest of those samples.
+ *
+ * <p>A heartbeat's time is only a lower bound, since it may have waited in a cut link for seconds. Its echo gives an upper bound. While
+ * those are far apart, the peer votes for the current median if they allow it, so a delay alone never moves the clock back.
  */
 public final class ClusterClock {
     private static final long TOLERANCE_MICROS = 200_000;
@@ -69,12 +72,13 @@ public final class ClusterClock {
     }
 
     /** Must run before {@link Liveness} handles {@code heartbeat}. */
-    void recordSample(Peer peer, Heartbeat heartbeat) {
+    void recordSample(Peer peer, Heartbeat heartbeat, boolean acknowledgesLocalNode) {
         boolean restarted = heartbeat.getIncarnation() != peer.incarnation;
         if (!restarted && heartbeat.getSequence() <= peer.heartbeatSequence) {
             return;
         }
         long offsetMicros = heartbeat.getWallMicros() - scheduler.getMonotonicMicros();
+        long maxOffsetMicros = computeMaxOffset(heartbeat, acknowledgesLocalNode, offsetMicros);
         long window = tickCount / WINDOW_TICKS;
         Samples samples = peer.clockSamples;
         if (restarted || heartbeat.getClockStepCount() != samples.stepCount) {
@@ -83,10 +87,23 @@ public final class ClusterClock {
         }
         if (samples.window != window) {
             samples.previousOffsetMicros = samples.window == window - 1 ? samples.offsetMicros : offsetMicros;
+            samples.previousMaxOffsetMicros = samples.window == window - 1 ? samples.maxOffsetMicros : maxOffsetMicros;
+            samples.maxOffsetMicros = maxOffsetMicros;
             samples.offsetMicros = offsetMicros;
             samples.window = window;
         }
         samples.offsetMicros = Math.max(samples.offsetMicros, offsetMicros);
+        samples.maxOffsetMicros = Math.min(samples.maxOffsetMicros, maxOffsetMicros);
+    }
+
+    /** Release 0.3.0 echoes nothing, so its heartbeats count as prompt. */
+    private static long computeMaxOffset(Heartbeat heartbeat, boolean acknowledgesLocalNode, long offsetMicros) {
+        if (!heartbeat.hasSentMicros()) {
+            return offsetMicros;
+        }
+        return acknowledgesLocalNode && heartbeat.hasEchoedMicros()
+                ? heartbeat.getWallMicros() - heartbeat.getEchoedMicros()
+                : Long.MAX_VALUE;
     }
 
     void onTick() {
@@ -100,7 +117,7 @@ public final class ClusterClock {
     }
 
     private long estimatePeerOffset(Peer peer) {
-        long offsetMicros = Math.max(peer.clockSamples.offsetMicros, peer.clockSamples.previousOffsetMicros);
+        long offsetMicros = peer.clockSamples.estimateOffset(medianOffsetMicros);
         return Math.abs(offsetMicros - medianOffsetMicros) <= TOLERANCE_MICROS
                 ? offsetMicros + peer.roundTrip.getMicros() / 2
                 : medianOffsetMicros;
@@ -112,7 +129,7 @@ public final class ClusterClock {
         offsets.add(sampleLocalOffset());
         for (Peer peer : peers.getPeers()) {
             if (peer.hasRecentHeartbeat) {
-                offsets.add(Math.max(peer.clockSamples.offsetMicros, peer.clockSamples.previousOffsetMicros));
+                offsets.add(peer.clockSamples.estimateOffset(medianOffsetMicros));
             }
         }
         offsets.unstableSort(null);
@@ -141,5 +158,15 @@ public final class ClusterClock {
         private long window = Long.MIN_VALUE;
         private long offsetMicros;
         private long previousOffsetMicros;
+        private long maxOffsetMicros;
+        private long previousMaxOffsetMicros;
+
+        private long estimateOffset(long medianOffsetMicros) {
+            long lowerMicros = Math.max(offsetMicros, previousOffsetMicros);
+            long upperMicros = Math.min(maxOffsetMicros, previousMaxOffsetMicros);
+            return upperMicros <= lowerMicros + TOLERANCE_MICROS
+                    ? lowerMicros
+                    : Math.clamp(medianOffsetMicros, lowerMicros, upperMicros);
+        }
     }
 }

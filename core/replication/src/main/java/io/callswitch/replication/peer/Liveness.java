@@ -171,6 +171,10 @@ public final class Liveness implements Network.ConnectionListener {
         return heartbeat;
     }
 
+    boolean acknowledgesLocalNode(Heartbeat heartbeat) {
+        return heartbeat.getAcknowledgedIncarnation() == incarnation;
+    }
+
     /** Returns whether the heartbeat is the peer's latest and acknowledges this process's {@code incarnation}. */
     boolean handleHeartbeat(Peer peer, long storageId, Heartbeat heartbeat) {
         boolean restarted = heartbeat.getIncarnation() != peer.incarnation;
@@ -200,7 +204,7 @@ public final class Liveness implements Network.ConnectionListener {
         peer.started = heartbeat.getStarted();
         peer.requestedIntervalTicks = heartbeat.getRequestedIntervalTicks();
         peer.replacementPending = heartbeat.getReplacementPending();
-        peer.acknowledgesLocalNode = heartbeat.getAcknowledgedIncarnation() == incarnation;
+        peer.acknowledgesLocalNode = acknowledgesLocalNode(heartbeat);
         peer.roundTrip.handleHeartbeat(heartbeat, peer.acknowledgesLocalNode, scheduler.getMonotonicMicros());
         peer.confirmedAnnouncementVersion = peer.acknowledgesLocalNode ? heartbeat.getReceivedAnnouncementVersion() : 0;
         if (heartbeat.getAnnouncement().getVersion() > peer.announcementVersion) {

@@ -150,7 +150,7 @@ public final class PeerExchange {
         boolean addressed = batch.getTargetStorageId() == storage.getStorageId();
         witnessedPositions.recordPosition(batch.getStorageId(), batch.getPosition());
         if (batch.hasHeartbeat()) {
-            clock.recordSample(peer, batch.getHeartbeat());
+            clock.recordSample(peer, batch.getHeartbeat(), liveness.acknowledgesLocalNode(batch.getHeartbeat()));
         }
         if (batch.hasHeartbeat()
                 && liveness.handleHeartbeat(peer, batch.getStorageId(), batch.getHeartbeat())
