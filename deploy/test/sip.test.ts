@@ -1,7 +1,7 @@
 import assert from "node:assert/strict";
 import { join } from "node:path";
 import { test } from "node:test";
-import { setImmediate } from "node:timers/promises";
+import { setImmediate, setTimeout } from "node:timers/promises";
 import { waitUntil } from "@callswitch/testing";
 import { startSipFixture, TRUNK } from "./sip/fixture.js";
 import { createSdp, type ScriptedDialog, ScriptedPeer } from "./sip/scripted-peer.js";
@@ -25,8 +25,8 @@ const peers = {
 };
 const adapter = await fixture.startAdapter(adapterPort, { peers, drain_timeout: "60s" });
 
-async function answerInboundCall(to: string, source = peer) {
-  const dialog = source.createDialog(adapterPort, to);
+async function answerInboundCall(to: string, source = peer, port = adapterPort) {
+  const dialog = source.createDialog(port, to);
   await dialog.completeInvite(createSdp(4000), async () => {
     const { call_id, leg_id } = await waitForCall(to);
     await client.sendCommand(call_id, { type: "answer", leg_id });
@@ -274,6 +274,50 @@ test("two baresip phones hear each other through a bridge, and one hears a third
   );
   assert.equal((await waitForEvent(agent.leg_id, "leg.hangup")).data.reason, "blind_transfer");
   await client.sendCommand(successors![0]!, { type: "hangup" });
+});
+
+test("the 200 of a re-INVITE gets its ACK after the BYE", async () => {
+  const { caller, agent, call_id, agentLegId } = await connectCall("118");
+  agent.sendRequest("BYE");
+  await waitForEvent(agentLegId, "leg.hangup");
+  const invite = await caller.takeRequest("INVITE");
+  await client.sendCommand(call_id, { type: "hangup" });
+  await expectBye(caller, 16);
+
+  caller.sendResponse(invite, 200, createSdp(4000));
+
+  assert.equal((await caller.takeRequest("ACK")).getHeader("CSeq"), invite.getHeader("CSeq").replace("INVITE", "ACK"));
+});
+
+test("a BYE during a slow handoff ends the leg with its own time and cause", async () => {
+  const drainedPort = allocatePorts();
+  const drained = await fixture.startAdapter(drainedPort, { peers });
+  const { dialog, leg_id } = await answerInboundCall("119", peer, drainedPort);
+  // The instance learns of the other one from its next heartbeat.
+  await setTimeout(1500);
+  adapter.sendSignal("SIGSTOP");
+  const exit = drained.stop();
+  try {
+    await waitUntil("the handoff has begun", () => {
+      dialog.sendRequest("OPTIONS");
+      return peer.messages.some((next) => next.text.startsWith("SIP/2.0 500") && next.text.includes(dialog.callId));
+    });
+    const sentAtMs = Date.now();
+    dialog.sendRequest("BYE", "", ["Reason: Q.850;cause=31"]);
+    await peer.takeMessage(
+      "SIP/2.0 200",
+      (next) => next.text.includes(dialog.callId) && next.getHeader("CSeq").endsWith("BYE"),
+    );
+    const answeredAtMs = Date.now();
+
+    const { data } = await waitForEvent(leg_id, "leg.hangup");
+    assert.deepEqual([data.cause, data.hung_up_by, data.estimated], [31, "phone", false]);
+    const endedAtMs = Date.parse(data.ended_at);
+    assert.ok(endedAtMs >= sentAtMs - 200 && endedAtMs <= answeredAtMs + 200, `${endedAtMs - sentAtMs} ms`);
+  } finally {
+    adapter.sendSignal("SIGCONT");
+  }
+  await exit;
 });
 
 test("a drain moves every established dialog to another instance, and changes no bill", async () => {

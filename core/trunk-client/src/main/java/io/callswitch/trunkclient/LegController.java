@@ -84,6 +84,11 @@ final class LegController {
             leg = createLeg(callId, legId);
             leg.epoch = 1;
             startTransfer(leg, Stage.TAKING, PhoneHandoff.getDefaultInstance());
+        } else if (leg != null && leg.transfer != null && !isTransferring(leg, Stage.TAKING)) {
+            // This epoch exceeds that of every receiver of the handoff, so one request fences them.
+            leg.transfer.startTaking();
+            leg.epoch += 2;
+            sender.sendTransfer(leg);
         }
         return leg;
     }
@@ -96,7 +101,7 @@ final class LegController {
                 .build();
         LegTransfer transfer = startTransfer(leg, Stage.SENDING, handoff);
         scheduler.schedule(HANDOFF_TIMEOUT_MICROS, () -> {
-            if (transfer.equals(leg.transfer)) {
+            if (transfer.equals(leg.transfer) && !transfer.isAdopting()) {
                 transfer.startReclaiming();
                 leg.epoch++;
                 sender.sendTransfer(leg);

@@ -51,6 +51,10 @@ final class LegTransfer {
         return stage != Stage.SENDING;
     }
 
+    void startTaking() {
+        stage = Stage.TAKING;
+    }
+
     void startReclaiming() {
         stage = Stage.RECLAIMING;
     }

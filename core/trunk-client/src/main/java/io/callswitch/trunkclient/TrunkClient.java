@@ -159,7 +159,7 @@ public final class TrunkClient {
 
     /**
      * Takes the leg of a phone that this process has, and fences the leg's present instance. {@link Listener#onLegAdopted} follows, or a
-     * release if the leg has ended.
+     * release if the leg has ended. It also revokes a handoff of that leg.
      *
      * @param callId any call that the leg has been in
      * @return null if this instance has released the leg, or has stopped

@@ -87,13 +87,14 @@ public final class Trunk implements Executor, AutoCloseable {
     }
 
     /**
-     * Takes over a leg whose phone this process has, as a standby or after a restart, and fences the leg's previous instance. It
-     * must run on the trunk's thread. {@code phone} gets the leg's directive, or a release if the leg has ended.
+     * Takes over a leg whose phone this process has, as a standby, after a restart or after its own handoff, and fences the leg's
+     * previous instance. It must run on the trunk's thread. {@code phone} gets the leg's directive, or a release if the leg has ended.
      *
      * @param callId any call that the leg has been in
      */
     public Leg adoptLeg(String callId, String legId, Phone phone) {
-        if (getClient().getLeg(legId) != null) {
+        TrunkLeg existing = getClient().getLeg(legId);
+        if (existing != null && existing.canSignal()) {
             throw new IllegalStateException("this instance already has the leg " + legId);
         }
         var leg = new Leg(this);

@@ -1,19 +1,24 @@
 package io.callswitch.sip;
 
+import gov.nist.javax.sip.message.SIPMessage;
 import gov.nist.javax.sip.message.SIPRequest;
 import gov.nist.javax.sip.message.SIPResponse;
 import io.callswitch.sip.SipEndpoint.ServerRequest;
 import java.time.Duration;
+import java.util.Map;
 import java.util.Objects;
 import javax.sip.message.Request;
 import javax.sip.message.Response;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Numbers and sends the messages of one dialog, and does the retransmissions that SIP leaves outside of transactions. */
 final class DialogChannel {
     /** 64 times T1. */
     static final Duration TRANSACTION_TIMEOUT = Duration.ofSeconds(32);
 
+    private static final Logger LOGGER = LoggerFactory.getLogger(DialogChannel.class);
     private static final Duration FIRST_RESEND_DELAY = Duration.ofMillis(500);
     private static final Duration MAX_RESEND_DELAY = Duration.ofSeconds(4);
 
@@ -62,6 +67,40 @@ final class DialogChannel {
 
     SIPRequest createRequest(String method) {
         return dialog.createRequest(method, ++localSequence, context.getContactAddress());
+    }
+
+    SIPRequest createInvite(@Nullable String offer, Map<String, String> legHeaders) {
+        SIPRequest request = createRequest(Request.INVITE);
+        SipMessages.addHeader(request, "Allow", SipMessages.ALLOWED_METHODS);
+        legHeaders.forEach((name, value) -> {
+            if (SipMessages.isLegHeader(name)) {
+                SipMessages.addHeader(request, name, value);
+            } else {
+                LOGGER.warn(
+                        "Omitting the header {} of dialog {}, because an application cannot set it",
+                        name,
+                        dialog.callId());
+            }
+        });
+        SipMessages.setSdp(request, offer);
+        return request;
+    }
+
+    /** No peer can reach another's dialog. */
+    boolean matchesMessage(SipPeers.Peer source, SIPMessage message) {
+        return peer.equals(source) && dialog.callId().equals(message.getCallId().getCallId());
+    }
+
+    boolean hasRemoteTag(SIPResponse response) {
+        return dialog.remoteTag().equals(Objects.requireNonNullElse(response.getToTag(), ""));
+    }
+
+    /** Ends the dialog of a second phone that has answered, after a proxy forked the INVITE. */
+    void rejectFork(SIPResponse response) {
+        long sequence = response.getCSeq().getSeqNumber();
+        var fork = new DialogChannel(context, peer, dialog.confirmDialog(response), sequence, -1);
+        fork.sendAck(sequence, null);
+        fork.sendRequest(fork.createRequest(Request.BYE));
     }
 
     void sendRequest(SIPRequest request) {

@@ -12,10 +12,8 @@ import io.callswitch.trunk.Leg;
 import io.callswitch.trunk.Phone;
 import io.callswitch.trunk.Trunk;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import javax.sip.message.Request;
 import javax.sip.message.Response;
@@ -35,8 +33,7 @@ public final class SipAdapter implements AutoCloseable {
     /** The inbound phones, for the requests that do not have the local tag yet. */
     private final Map<Caller, SipPhone> phonesByCaller = new HashMap<>();
 
-    /** The local tags of the dialogs that this instance has handed off. It is draining, so it gets no more. */
-    private final Set<String> movedLocalTags = new HashSet<>();
+    private final FormerDialogs formerDialogs;
 
     private boolean draining;
 
@@ -46,6 +43,7 @@ public final class SipAdapter implements AutoCloseable {
     public SipAdapter(SipConfig config, Trunk trunk, CallswitchClient api) {
         peers = new SipPeers(config.peers());
         context = new SipContext(config, trunk, api, new SipEndpoint(config.listen(), peers, trunk), this::removePhone);
+        formerDialogs = new FormerDialogs(context);
         trunk.start(new Phones());
         context.endpoint().start(new Messages());
         LOGGER.info("Listening for SIP on UDP {}, as trunk {}", config.listen(), trunk.getName());
@@ -74,9 +72,7 @@ public final class SipAdapter implements AutoCloseable {
     private void removePhone(SipPhone phone) {
         Dialog dialog = phone.getChannel().getDialog();
         phonesByLocalTag.remove(dialog.localTag());
-        if (phone.isLive()) {
-            movedLocalTags.add(dialog.localTag());
-        }
+        phone.moveDialog(formerDialogs);
         phonesByCaller.remove(new Caller(phone.getChannel().getPeer(), dialog.callId(), dialog.remoteTag()), phone);
     }
 
@@ -84,17 +80,9 @@ public final class SipAdapter implements AutoCloseable {
         return phonesByLocalTag.size() >= context.config().maxLegs();
     }
 
-    /** No peer can reach another's dialog. */
     private @Nullable SipPhone findPhone(SipPeers.Peer peer, SIPMessage message, @Nullable String localTag) {
         SipPhone phone = phonesByLocalTag.get(localTag);
-        return phone != null
-                        && phone.getChannel().getPeer().equals(peer)
-                        && phone.getChannel()
-                                .getDialog()
-                                .callId()
-                                .equals(message.getCallId().getCallId())
-                ? phone
-                : null;
+        return phone != null && phone.getChannel().matchesMessage(peer, message) ? phone : null;
     }
 
     private final class Phones implements Adapter {
@@ -116,7 +104,7 @@ public final class SipAdapter implements AutoCloseable {
 
         @Override
         public Phone adoptPhone(Leg leg, byte[] state) {
-            SipPhone.Snapshot snapshot = SipPhone.Snapshot.decodeState(state);
+            PhoneSnapshot snapshot = PhoneSnapshot.decodeState(state);
             DialogChannel.Snapshot channel = snapshot.channel();
             SipPeers.Peer peer = peers.findByName(channel.peerName());
             if (peer == null) {
@@ -138,22 +126,17 @@ public final class SipAdapter implements AutoCloseable {
             SIPRequest message = request.message();
             List<String> extensions = SipMessages.listHeaderValues(message, "Require");
             if (!ALLOWED_METHODS.contains(message.getMethod())) {
-                sendWithHeader(request, Response.METHOD_NOT_ALLOWED, "Allow", SipMessages.ALLOWED_METHODS);
+                request.sendStatus(Response.METHOD_NOT_ALLOWED, "Allow", SipMessages.ALLOWED_METHODS);
             } else if (message.getFromTag() == null) {
                 request.sendStatus(Response.BAD_REQUEST);
             } else if (!extensions.isEmpty() && !message.getMethod().equals(Request.CANCEL)) {
-                sendWithHeader(request, Response.BAD_EXTENSION, "Unsupported", String.join(", ", extensions));
+                request.sendStatus(Response.BAD_EXTENSION, "Unsupported", String.join(", ", extensions));
             } else if (message.getToTag() == null || message.getMethod().equals(Request.CANCEL)) {
                 handleOutsideDialog(request);
             } else {
                 SipPhone phone = findPhone(request.peer(), message, message.getToTag());
-                if (phone == null
-                        && movedLocalTags.contains(message.getToTag())
-                        && !message.getMethod().equals(Request.BYE)) {
-                    // A 481 would end the dialog, whose new instance is about to send its Contact.
-                    sendWithHeader(request, Response.SERVER_INTERNAL_ERROR, "Retry-After", "1");
-                } else if (phone == null) {
-                    request.sendStatus(Response.CALL_OR_TRANSACTION_DOES_NOT_EXIST);
+                if (phone == null) {
+                    formerDialogs.handleRequest(request);
                 } else {
                     phone.runGuarded(() -> phone.handleRequest(request));
                 }
@@ -173,6 +156,8 @@ public final class SipAdapter implements AutoCloseable {
             SipPhone phone = findPhone(peer, response, response.getFromTag());
             if (phone != null) {
                 phone.runGuarded(() -> phone.handleResponse(response));
+            } else {
+                formerDialogs.handleResponse(peer, response);
             }
         }
 
@@ -193,7 +178,7 @@ public final class SipAdapter implements AutoCloseable {
             } else if (invite) {
                 createInboundCall(caller, request);
             } else {
-                sendWithHeader(request, Response.OK, "Allow", SipMessages.ALLOWED_METHODS);
+                request.sendStatus(Response.OK, "Allow", SipMessages.ALLOWED_METHODS);
             }
         }
 
@@ -226,12 +211,6 @@ public final class SipAdapter implements AutoCloseable {
                     request,
                     from.isEmpty() || from.equalsIgnoreCase("anonymous") ? incoming : incoming.withFrom(from),
                     offer);
-        }
-
-        private static void sendWithHeader(ServerRequest request, int status, String name, String value) {
-            SIPResponse response = SipMessages.createResponse(request.message(), status, SipMessages.generateToken());
-            SipMessages.addHeader(response, name, value);
-            request.sendResponse(response);
         }
     }
 }

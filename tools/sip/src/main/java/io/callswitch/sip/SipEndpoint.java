@@ -71,6 +71,12 @@ final class SipEndpoint implements AutoCloseable {
         void sendStatus(int status) {
             sendResponse(SipMessages.createResponse(message, status, SipMessages.generateToken()));
         }
+
+        void sendStatus(int status, String headerName, String headerValue) {
+            SIPResponse response = SipMessages.createResponse(message, status, SipMessages.generateToken());
+            SipMessages.addHeader(response, headerName, headerValue);
+            sendResponse(response);
+        }
     }
 
     SipEndpoint(HostPort listenAddress, SipPeers peers, Trunk trunk) {

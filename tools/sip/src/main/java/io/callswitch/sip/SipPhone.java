@@ -9,6 +9,7 @@ import io.callswitch.trunk.Directive;
 import io.callswitch.trunk.Leg;
 import io.callswitch.trunk.Phone;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ThreadLocalRandom;
@@ -17,7 +18,6 @@ import javax.sip.message.Response;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import tools.jackson.databind.json.JsonMapper;
 
 /**
  * One leg's INVITE dialog. Every input only records a fact and calls {@link #reconcileDialog}, which takes the next step toward the
@@ -28,6 +28,9 @@ final class SipPhone implements Phone {
 
     /** Longer than a shard's failover, and far shorter than an endpoint waits for a response or ACK. */
     private static final Duration ANSWER_TIMEOUT = Duration.ofSeconds(6);
+
+    /** A peer's hangup in this time bills the leg that much too long, so it is within a bill's tolerance. */
+    private static final Duration MISSED_BYE_TIMEOUT = Duration.ofMillis(500);
 
     private final SipContext context;
     private final DialogChannel channel;
@@ -49,35 +52,13 @@ final class SipPhone implements Phone {
     /** Whether the endpoint still has the Contact of another instance. */
     private boolean contactOutdated;
 
+    private Instant adoptedAt = Instant.EPOCH;
+
     /** The Q.850 cause once the dialog is to end, and otherwise 0. */
     private int endCause;
 
     /** Cancels the timeout of the INVITE in progress. */
     private Runnable cancelTimeout = () -> {};
-
-    /** An established dialog in which nothing is in progress. */
-    record Snapshot(DialogChannel.Snapshot channel, MediaSession.Snapshot media, boolean holding, String peerLegId) {
-        static Snapshot decodeState(byte[] state) {
-            return JsonMapper.shared().readValue(state, Snapshot.class);
-        }
-    }
-
-    private static final class ClientInvite {
-        final SIPRequest request;
-        final MediaSession.Snapshot previousMedia;
-        boolean proceeding;
-        boolean canceled;
-        boolean accepted;
-
-        ClientInvite(SIPRequest request, MediaSession.Snapshot previousMedia) {
-            this.request = request;
-            this.previousMedia = previousMedia;
-        }
-
-        long getSequence() {
-            return request.getCSeq().getSeqNumber();
-        }
-    }
 
     SipPhone(SipContext context, DialogChannel channel, long mediaSessionId) {
         this.context = context;
@@ -106,22 +87,22 @@ final class SipPhone implements Phone {
                         this);
     }
 
-    void restoreSnapshot(Leg adoptedLeg, Snapshot snapshot) {
+    void restoreSnapshot(Leg adoptedLeg, PhoneSnapshot snapshot) {
         leg = adoptedLeg;
-        media.restoreSnapshot(snapshot.media);
-        requests.setPeerLegId(snapshot.peerLegId);
-        holding = snapshot.holding;
+        media.restoreSnapshot(snapshot.media());
+        requests.setPeerLegId(snapshot.peerLegId());
+        holding = snapshot.holding();
         dialed = true;
         contactOutdated = true;
+        adoptedAt = Instant.now();
         establishDialog();
     }
 
     @Override
     public byte @Nullable [] exportState(Leg source) {
         return established && endCause == 0 && !isInviteInProgress() && !retryDelayed && requests.isIdle()
-                ? JsonMapper.shared()
-                        .writeValueAsBytes(new Snapshot(
-                                channel.createSnapshot(), media.createSnapshot(), holding, requests.getPeerLegId()))
+                ? new PhoneSnapshot(channel.createSnapshot(), media.createSnapshot(), holding, requests.getPeerLegId())
+                        .encodeState()
                 : null;
     }
 
@@ -130,9 +111,13 @@ final class SipPhone implements Phone {
         closePhone();
     }
 
-    /** Returns whether the dialog continues, in this instance or another. */
-    boolean isLive() {
-        return endCause == 0;
+    /** Passes on what the dialog still needs once this phone is closed. */
+    void moveDialog(FormerDialogs formerDialogs) {
+        if (endCause == 0) {
+            formerDialogs.addMovedDialog(channel, getLeg());
+        } else if (established && clientInvite != null) {
+            formerDialogs.addEndedDialog(channel);
+        }
     }
 
     @Override
@@ -224,8 +209,8 @@ final class SipPhone implements Phone {
         ClientInvite invite = clientInvite;
         if (!response.getCSeq().getMethod().equals(Request.INVITE)) {
             requests.handleResponse(response);
-        } else if (established && status / 100 == 2 && !hasRemoteTag(response)) {
-            rejectFork(response);
+        } else if (established && status / 100 == 2 && !channel.hasRemoteTag(response)) {
+            channel.rejectFork(response);
         } else if (invite == null || invite.getSequence() != response.getCSeq().getSeqNumber()) {
             if (status / 100 == 2) {
                 channel.resendAck(response);
@@ -307,10 +292,16 @@ final class SipPhone implements Phone {
         int status = response.getStatusCode();
         clientInvite = null;
         cancelTimeout.run();
+        if (contactOutdated && status == Response.CALL_OR_TRANSACTION_DOES_NOT_EXIST) {
+            // The previous instance got the BYE. It takes the leg back, unless it had already stopped at the adoption.
+            retryDelayed = true;
+            startTimeout(
+                    MISSED_BYE_TIMEOUT,
+                    () -> context.trunk().execute(adoptedAt, () -> runGuarded(() -> hangUp(Causes.NORMAL_CLEARING))));
+            return;
+        }
         if (!established || DialogRequests.endsDialog(status)) {
-            // After a handoff, a dialog that no longer exists has sent its BYE to the previous instance.
-            boolean missedBye = contactOutdated && status == Response.CALL_OR_TRANSACTION_DOES_NOT_EXIST;
-            hangUp(missedBye ? Causes.NORMAL_CLEARING : Causes.readCause(response, Causes.convertStatus(status)));
+            hangUp(Causes.readCause(response, Causes.convertStatus(status)));
             return;
         }
         boolean temporary = status == Response.REQUEST_PENDING || status == Response.SERVER_INTERNAL_ERROR;
@@ -334,15 +325,6 @@ final class SipPhone implements Phone {
             // Otherwise a held or muted party would still be heard.
             hangUp(Causes.INCOMPATIBLE_DESTINATION);
         }
-    }
-
-    /** A proxy has forked the INVITE, and a second phone has answered. */
-    private void rejectFork(SIPResponse response) {
-        long sequence = response.getCSeq().getSeqNumber();
-        var fork = new DialogChannel(
-                context, channel.getPeer(), channel.getDialog().confirmDialog(response), sequence, -1);
-        fork.sendAck(sequence, null);
-        fork.sendRequest(fork.createRequest(Request.BYE));
     }
 
     private void takeOffer(Sdp offer, Purpose purpose) {
@@ -416,19 +398,7 @@ final class SipPhone implements Phone {
 
     private void sendInvite(
             MediaSession.Snapshot previousMedia, MediaSession.Invite invite, Map<String, String> headers) {
-        SIPRequest request = channel.createRequest(Request.INVITE);
-        SipMessages.addHeader(request, "Allow", SipMessages.ALLOWED_METHODS);
-        headers.forEach((name, value) -> {
-            if (SipMessages.isLegHeader(name)) {
-                SipMessages.addHeader(request, name, value);
-            } else {
-                LOGGER.warn(
-                        "Omitting the header {} of leg {}, because an application cannot set it",
-                        name,
-                        getLeg().getLegId());
-            }
-        });
-        SipMessages.setSdp(request, invite.offer());
+        SIPRequest request = channel.createInvite(invite.offer(), headers);
         clientInvite = new ClientInvite(request, previousMedia);
         channel.sendRequest(request);
         if (established) {
@@ -508,10 +478,6 @@ final class SipPhone implements Phone {
 
     private boolean isInviteInProgress() {
         return serverInvite != null || clientInvite != null || channel.awaitsAck();
-    }
-
-    private boolean hasRemoteTag(SIPResponse response) {
-        return channel.getDialog().remoteTag().equals(Objects.requireNonNullElse(response.getToTag(), ""));
     }
 
     private Leg getLeg() {
