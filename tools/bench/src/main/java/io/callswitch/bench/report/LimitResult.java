@@ -53,7 +53,8 @@ public record LimitResult(Limit limit, @Nullable Double value, boolean missed) {
             case CATCH_UP_RATE -> streamCatchUps(faults, groupName).mapToDouble(FaultResult.CatchUp::actionsPerSecond);
             case LIVE_P99_MS -> streamPresent(faults.map(FaultResult::liveP99Ms));
             case TRANSFER_P99_MS -> DoubleStream.of(result.transferLatencyMs().p99());
-            case STALL_MS -> DoubleStream.of(result.getStallMs());
+            case STALL_MS ->
+                limit.fault() == null ? DoubleStream.of(result.getStallMs()) : faults.mapToDouble(FaultResult::stallMs);
             case ELECTION_COUNT -> DoubleStream.of((double) result.electionCount());
             case HANDOFF_COUNT -> DoubleStream.of((double) result.handoffCount());
             case DRAIN_MS ->

@@ -24,6 +24,19 @@ class LimitResultTest {
     }
 
     @Test
+    void limitsStallOfNamedFaultAlone() {
+        BenchResult result = Json.MAPPER.readValue("""
+                {"limits": [{"figure": "stall_ms", "fault": "restart_trunk", "max": 500}],
+                 "consumer_groups": [{"live": true, "latency_ms": {"max": 6000}}],
+                 "faults": [{"type": "restart_trunk", "stall_ms": 300}, {"type": "cut_trunk", "stall_ms": 6000}]}
+                """, BenchResult.class);
+
+        assertThat(result.getLimitResults())
+                .extracting(LimitResult::value, LimitResult::missed)
+                .containsExactly(tuple(300.0, false));
+    }
+
+    @Test
     void selectsFaultsByTypeAndFiguresByGroup() {
         BenchResult result = Json.MAPPER.readValue("""
                 {"limits": [{"figure": "catch_up_ms", "fault": "cut", "max": 5000},
