@@ -1,12 +1,14 @@
-# 33 of 20,000 simulation seeds fail (open)
+# 33 of 20,000 simulation seeds failed after trunk instances
 
-`./callswitch simulate --seed 300000 --runs 20000` at ba113e79, in 11 minutes on 32 cores. Before trunk instances and fallbacks, 2 of 3,000 failed.
+`./callswitch simulate --seed 300000 --runs 20000` at ba113e79. Later changes draw other schedules, so each cause in the product has a fixed test.
 
-| Failure | Seeds | Known so far |
-| --- | --- | --- |
-| A due timer does not fire | 300472, 302262, 303520, 304106, 306245, 308732, 309569, 310554, 312059, 312440, 312741, 312976, 313275, 313954, 313964, 314193, 314894, 316683, 318274, 318897, 319336, 319816 | In the first two, the call has a leg that never signaled, and instances were cut off or restarted. That leg probably belongs to a dead instance, whose watermark never advances. |
-| A correction is missing | 306890, 307054, 307884, 310580, 311887, 313620, 317777 | Not examined |
-| `BILL_MISMATCH` | 304184 | The phone's record is about 150 s early, while two switch nodes had wrong clocks. The bill ends at the call's deadline. |
-| `CORRECTION_MISMATCH` of `hold_ms` | 312098 | Not examined |
-| A `bridge` gets no final result | 307883 | Not examined |
-| A signal is never confirmed | 313639 | Not examined |
+| Failure | Seeds | Cause | Fix |
+| --- | --- | --- | --- |
+| A due timer does not fire | 22, such as 300472 | An instance restarted, and so did all nodes, before any log had its name. Its legs waited for `trunk_timeout`. | An instance's id contains a hash of its name. |
+| A signal is never confirmed | 313639 | A leg that never rang was adopted after its deadline. The owner withheld the grant as an expired dial, and the timer waited for the adopter, forever. | An adopter's directive is always sent. |
+| `BILL_MISMATCH` | 304184 | A handoff lost the leg's lower bound of time, so two wrong clocks dated its release 150 s early. | The handoff's time is that bound. |
+| A correction is missing | 313620 | An instance that started after an unassigned leg's creation could not confirm that it had no phone. | An unassigned leg never had one. |
+| A correction is missing | 5, such as 306890 | The checker: a peer in a blind transfer's source had lost its record, which makes the estimate final. | It counts those peers. |
+| A correction is missing | 317777 | The simulation: an instance handed off a leg whose record an estimate awaited, and exited. | It reports that record as lost. |
+| `CORRECTION_MISMATCH` | 312098 | The checker counted a hold that preceded its answer in the same microsecond. | That order is uncertain. |
+| A `bridge` gets no final result | 307883 | A link between sites was limited to 15 kB/s for good. | Open |

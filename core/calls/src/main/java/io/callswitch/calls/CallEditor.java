@@ -114,9 +114,14 @@ public final class CallEditor {
         return Math.min(partiesWatermarkMicros, overtakenHangupMicros);
     }
 
+    /** Returns whether the action computes a corrected bill. */
+    public boolean isReplay() {
+        return transition.isReplay();
+    }
+
     /** Makes the figures beyond {@code timeMicros} estimates, until the next call. {@link Long#MAX_VALUE} affects none, and neither does a replay. */
     public void setOvertakenHangup(long timeMicros) {
-        overtakenHangupMicros = transition.isReplay() ? Long.MAX_VALUE : timeMicros;
+        overtakenHangupMicros = isReplay() ? Long.MAX_VALUE : timeMicros;
     }
 
     /** Makes the following figures of this action estimates if they extend beyond {@code liveMicros}. */

@@ -63,11 +63,12 @@ public final class Directives {
         }
     }
 
-    /** Returns whether the directive of {@code legId} could make a phone ring after the deadline at which its leg ends. */
+    /** Returns whether the directive of {@code legId} could make a phone ring after the deadline at which its leg ends. An adopter dials nothing. */
     public static boolean isExpiredDial(WireCall call, String legId, long nowMicros) {
         WireLeg leg = call.findLeg(legId);
         return leg != null
                 && leg.isUnansweredTarget()
+                && leg.getEpoch() == 0
                 && leg.getLastSignalSequence() == 0
                 && CallEngine.isDue(
                         Calls.selectEarlierDeadline(leg.getRingDeadlineMicros(), call.getEndDeadlineMicros()),

@@ -186,6 +186,22 @@ class BillCorrectionsTest extends CallFixture {
         assertThat(correctBills()).containsEntry(caller, "peer_hangup switch 20000");
     }
 
+    @Test
+    void endsCallerAtFailureOfTargetThatFollowedTheUndeliveredHangup() {
+        String caller = createCaller();
+        String agent = answerLeg(createAgent("a"));
+        joinCalls(caller, "'bridge'", agent);
+        String target = dialAgent(caller, "b");
+        cutOff(caller);
+        cutOff(agent);
+        addSignal(agent, Signal.Type.HANGUP, 4);
+        advanceTo(9);
+        sendSignal(target, "'hangup'");
+        endLostLegs(caller, agent);
+
+        assertThat(correctBills()).containsEntry(caller, "peer_hangup switch 9000");
+    }
+
     private void cutOff(String legId) {
         node.watermarkMicrosByLegId.put(legId, toMicros(2));
         recordsByLegId.put(
@@ -203,10 +219,13 @@ class BillCorrectionsTest extends CallFixture {
                         .build());
     }
 
-    private void endLostLegs(String legId) {
+    private void endLostLegs(String... legIds) {
         advanceTo(62);
         node.commitTransition(CallEngine.endLostLegs(
-                node.getCall(getPosition(legId).callId()), leg -> leg.hasId(legId), node::getWatermarkMicros, node));
+                node.getCall(getPosition(legIds[0]).callId()),
+                leg -> List.of(legIds).contains(leg.getLegId()),
+                node::getWatermarkMicros,
+                node));
     }
 
     /** Returns the reason, initiator and talk time of each corrected leg. */

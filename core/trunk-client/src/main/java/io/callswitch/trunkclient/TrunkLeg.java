@@ -180,6 +180,7 @@ public final class TrunkLeg {
     /** Continues from the state of another instance's leg, which this one has had since {@code monotonicMicros}. */
     void restoreHandoff(PhoneHandoff handoff, long monotonicMicros) {
         directive = handoff.getDirective();
+        setFirstDirectiveTime(handoff.getTimeMicros(), monotonicMicros);
         directiveHistory.addDirective(directive.getVersion(), monotonicMicros);
         billedSignals.addAll(handoff.getRecord().getSignalsList());
         omittedSignalSequence = handoff.getRecord().getOmittedSignalSequence();

@@ -53,7 +53,7 @@ public final class TrunkLinks {
         this.scheduler = scheduler;
         this.network = network;
         this.nodeIds = new ArrayList<>(nodeIds);
-        instanceId = scheduler.getRandom().nextLong(InstanceKey.UNASSIGNED + 1, Long.MAX_VALUE);
+        instanceId = InstanceKey.createId(settings.instanceName(), scheduler.getRandom());
         flushTask = new CycleEndTask(scheduler, () -> flushBatches(batches));
     }
 

@@ -124,7 +124,7 @@ final class BillRules {
                 Stream.concat(overtakenHolds.stream(), unappliedHolds.stream())
                         .filter(_ -> answerMicros != 0)
                         // A hold before an answer command has an effect only if it arrives after that command.
-                        .map(hold -> hold.timeMicros() >= answerMicros
+                        .map(hold -> hold.timeMicros() > answerMicros
                                 ? hold
                                 : new HoldRules.Change(answerMicros, hold.held(), /* certain= */ false))
                         .toList(),

@@ -199,6 +199,7 @@ final class CallLedger {
             var target = new CallModel(lineage, source.complete);
             target.legIds.addAll(related.legIds());
             target.pendingSplit = split;
+            target.splitLegIds = source.legIds;
             target.fallback.inheritFallback(related.legIds().contains(event.legId()) ? List.of(source) : List.of());
             target.baseVersion = source.getVersion();
             split.pendingTargetIds().add(related.callId());

@@ -1,6 +1,7 @@
 package io.callswitch.checker;
 
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -23,6 +24,9 @@ final class CallModel {
 
     /** The legs that hung up in this call with an estimate. */
     final List<EstimatedLeg> estimatedLegs = new ArrayList<>(0);
+
+    /** The legs of the source of the split that created the call, which are peers of a leg that the split ends. */
+    Collection<String> splitLegIds = List.of();
 
     @Nullable
     Event previousHangup;

@@ -99,8 +99,8 @@ final class CorrectionRules {
         return hasEvictedLegs
                 || legs.size() > MAX_REQUIRED_COUNT
                 || lostRecordLegIds.contains(leg.legId)
-                || leg.peers.stream()
-                        .anyMatch(peer -> lostRecordLegIds.contains(peer.legId) || leg.hasLeftBeforeTarget(peer));
+                || leg.peers.stream().anyMatch(peer -> lostRecordLegIds.contains(peer.legId))
+                || leg.splitLegIds.stream().anyMatch(lostRecordLegIds::contains);
     }
 
     synchronized void finish() {
@@ -143,6 +143,7 @@ final class CorrectionRules {
         }
         call.estimatedLegs.add(leg);
         leg.endsInJoinOrSplit = leg.aloneAtMicros == hangup.getTimeMicros();
+        leg.splitLegIds = hangup.data().reason().equals("blind_transfer") ? call.splitLegIds : List.of();
         leg.releasingPeer = releasedByPeer && leg.peers.size() == 1 ? leg.peers.getFirst() : null;
         // A delayed hangup ends its peers at a later join, split or departure, which no record changes.
         long endMicros = Event.toMicros(hangup.data().endedAt());

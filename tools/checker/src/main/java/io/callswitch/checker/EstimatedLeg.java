@@ -3,6 +3,7 @@ package io.callswitch.checker;
 import static io.callswitch.checker.BillingClock.TOLERANCE_MICROS;
 
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.stream.LongStream;
@@ -14,6 +15,9 @@ final class EstimatedLeg {
 
     /** The other legs of the call of the hangup. */
     final List<EstimatedLeg> peers = new ArrayList<>(1);
+
+    /** If a blind transfer ended the leg, the legs of its source. */
+    Collection<String> splitLegIds = List.of();
 
     @Nullable
     Event hangup;
@@ -66,10 +70,12 @@ final class EstimatedLeg {
                 && !bill.mayHaveInexactHolds();
     }
 
-    /** No record shows whether this leg then waited for that target. */
-    boolean hasLeftBeforeTarget(EstimatedLeg peer) {
-        long hangupMicros = peer.phone == null ? 0 : peer.phone.hungUpAtMicros();
-        return hangupMicros != 0 && Math.max(hangupMicros, aloneAtMicros) + TOLERANCE_MICROS < ringingThroughMicros;
+    /** Returns when this leg can be alone after a peer's departure. A leg that could wait for a later target is alone once that fails. */
+    private LongStream streamAloneTimes(long departureMicros) {
+        long micros = Math.max(departureMicros, aloneAtMicros);
+        return micros + TOLERANCE_MICROS < ringingThroughMicros
+                ? LongStream.of(micros, ringingThroughMicros)
+                : LongStream.of(micros);
     }
 
     /** Passes each field of the correction that is wrong to {@code onError}, with its expected value. */
@@ -142,7 +148,10 @@ final class EstimatedLeg {
             latestMicros = Math.min(latestMicros, getPhoneEndMicros(phone));
         }
         long peerHangupMicros = releasingPeer == null ? 0 : releasingPeer.getTalkingHangupMicros();
-        return peerHangupMicros == 0 ? latestMicros : Math.min(latestMicros, Math.max(aloneAtMicros, peerHangupMicros));
+        return peerHangupMicros == 0
+                ? latestMicros
+                : Math.min(
+                        latestMicros, streamAloneTimes(peerHangupMicros).max().orElseThrow());
     }
 
     /** Returns the time at which the phone hung up after it had answered, or 0. */
@@ -181,7 +190,7 @@ final class EstimatedLeg {
                                 ? LongStream.of(endMicros)
                                 : peers.stream()
                                         .flatMapToLong(peer -> peer.streamEnds(endMicros))
-                                        .map(micros -> Math.max(micros, aloneAtMicros));
+                                        .flatMap(this::streamAloneTimes);
                     default -> LongStream.empty();
                 });
     }

@@ -4,6 +4,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each rule that a delayed signal relaxes accepts that case, and rejects the same figures without the delay. */
 class DelayedSignalRulesTest extends TimelineFixture {
@@ -35,8 +36,8 @@ class DelayedSignalRulesTest extends TimelineFixture {
 
     /** Leg f hangs up at second 20, and the target h fails before or after that. Only f's estimate is corrected. */
     @ParameterizedTest
-    @CsvSource({"10,false", "30,true"})
-    void requiresCorrectionUnlessTargetFailedAfterHangupOfPeer(int failureSecond, boolean valid) {
+    @ValueSource(ints = {10, 30})
+    void requiresCorrectionWheneverTargetFailed(int failureSecond) {
         addEvent("leg.created {'leg_id':'g','data':{}}");
         addEvent("leg.created {'leg_id':'h','data':{}}");
         addEvent("leg.hangup {'leg_id':'h','time':@%d,'data':{'reason':'ring_timeout','ended_at':@%1$d}}"
@@ -53,7 +54,7 @@ class DelayedSignalRulesTest extends TimelineFixture {
         addEvent(
                 "bill.corrected {'leg_id':'f','time':@70,'interaction_id':'iF','data':{'source_call_id':'F','reason':'hangup','ended_at':@20}}");
 
-        assertVerdict(valid, Rule.CORRECTION_MISSING);
+        assertVerdict(false, Rule.CORRECTION_MISSING);
     }
 
     /** A command answers f at second 6. If a record exists, it says that the phone answered at second 2. */

@@ -19,6 +19,7 @@ import io.callswitch.protocol.proto.TrunkMessage;
 import io.callswitch.simulation.client.SimulatedPhones;
 import io.callswitch.simulation.client.SimulatedPhones.Instance;
 import io.callswitch.simulation.cluster.ClusterLayout;
+import io.callswitch.simulation.cluster.SimulatedNode;
 import io.callswitch.testkit.MessageInterceptor;
 import io.callswitch.trunkclient.TrunkLeg;
 import java.util.ArrayList;
@@ -127,6 +128,25 @@ public class InstanceScenariosTest {
         assertThat(readStatus().warnings()).singleElement().asString().contains("has lost an instance");
     }
 
+    @Test
+    void endsLegsOfRestartedInstanceOfWhichNoNodeHasARecord() {
+        dropMessages(message -> message.getProgressReportsCount() > 0);
+        first.getTrunk().drain();
+        Instance unrecorded = addInstance();
+        originateCalls(5, "100");
+        scenario.cluster.getNodes().forEach(node -> node.getMachine().losePower());
+        phones.killInstance(unrecorded, /* closesConnections= */ false);
+        scenario.cluster.getNodes().forEach(SimulatedNode::startIfStopped);
+
+        phones.startInstance(unrecorded.machine());
+        runSeconds(8);
+
+        assertThat(scenario.getEvents(EventType.LEG_HANGUP))
+                .extracting(Event::getReason)
+                .hasSize(5)
+                .containsOnly(Reason.TRUNK_LOST);
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"pause", "cut", "reset"})
     void keepsLegsOfInstanceThatReturns(String fault) {
@@ -225,6 +245,23 @@ public class InstanceScenariosTest {
         assertThat(scenario.getEvents(EventType.BILL_CORRECTED))
                 .extracting(event -> Math.round((event.getBill().getEndedAtMicros() - hangupMicros) / 1e5))
                 .containsExactly(0L);
+    }
+
+    @Test
+    void grantsAdoptionOfSilentLegAfterItsRingDeadline() {
+        dropMessages(message -> message.getSignalsList().stream().anyMatch(signal -> !signal.getAdoptsLeg()));
+        scenario.sendCommand("", "{'type':'originate','to':'no-answer','ring_timeout_ms':2000}");
+        Instance standby = addInstance();
+        TrunkLeg leg = first.getTrunk().getLegs().iterator().next();
+        phones.killInstance(first, /* closesConnections= */ false);
+        runSeconds(3);
+
+        phones.takeLeg(standby, leg);
+        runSeconds(3);
+
+        assertThat(scenario.getEvents(EventType.LEG_HANGUP))
+                .extracting(Event::getReason)
+                .containsExactly(Reason.RING_TIMEOUT);
     }
 
     @Test

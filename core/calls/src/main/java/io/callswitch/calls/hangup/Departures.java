@@ -30,6 +30,10 @@ final class Departures {
         // The state does not show whether a target that failed after aloneMicros already rang then.
         boolean mayHaveWaited = call.getRingingThroughMicros() > aloneMicros + SignalTime.MAX_CLOCK_SKEW_MICROS
                 && call.listParties().stream().anyMatch(leg -> Releases.canWaitForTarget(call, leg, leg.isAnswered()));
+        if (mayHaveWaited && editor.isReplay()) {
+            // Like a later join, that target's dial and failure ran with these legs connected.
+            return new EndTime(call.getRingingThroughMicros(), cause.estimated());
+        }
         return new EndTime(aloneMicros, cause.estimated() || mayHaveWaited);
     }
 }

@@ -128,12 +128,17 @@ final class Instance {
         return repeatsReports() == other.repeatsReports() ? startedAtMicros < other.startedAtMicros : !repeatsReports();
     }
 
-    /** Returns whether this process is a restart of {@code other}. Two processes that ran together are not. */
+    /**
+     * Returns whether this process is a restart of {@code other}. Two processes that ran together are not. If neither this node nor
+     * its shards have a record of {@code other}, only a name that the operator has set counts.
+     */
     boolean replaces(Instance other) {
+        String name = status.getName();
         return isAlive()
-                && other.hasLastMessage()
-                && startedAtMicros > other.lastMessageMicros
-                && status.getName().equals(other.status.getName());
+                && (other.hasLastMessage()
+                        ? startedAtMicros > other.lastMessageMicros
+                                && (other.key.hasName(name) || name.equals(other.status.getName()))
+                        : !name.isEmpty() && other.key.hasName(name));
     }
 
     boolean hasLastMessage() {

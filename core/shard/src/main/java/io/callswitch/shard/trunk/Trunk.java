@@ -95,11 +95,17 @@ final class Trunk {
 
     /** Returns whether there is evidence that the process has ended. Any later message refutes it. */
     boolean isDead(Instance instance) {
-        return instance.hasExited() || instance.isStopped() || (!instance.isReachable() && isReplaced(instance));
+        return instance.hasExited()
+                || instance.isStopped()
+                || (!instance.isReachable() && findReplacement(instance) != null);
     }
 
-    boolean isReplaced(Instance instance) {
-        return getInstances().stream().anyMatch(other -> other.replaces(instance));
+    @Nullable
+    Instance findReplacement(Instance instance) {
+        return getInstances().stream()
+                .filter(other -> other.replaces(instance))
+                .findFirst()
+                .orElse(null);
     }
 
     /** Returns whether other nodes should be asked for the heartbeat of {@code instance}. */

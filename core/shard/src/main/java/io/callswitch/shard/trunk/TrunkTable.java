@@ -190,9 +190,11 @@ final class TrunkTable {
 
     /** A closed connection alone may be a reset, so the relays get their whole time to refute it. */
     private static long getAdoptionTimeoutMicros(Trunk trunk, Instance dead) {
+        Instance replacement = trunk.findReplacement(dead);
+        Instance configured = replacement == null || dead.hasLastMessage() ? dead : replacement;
         return Math.max(
-                dead.getStatus().getAdoptionTimeoutMicros(),
-                trunk.isReplaced(dead) ? MIN_DEATH_MICROS : TrunkEndpoint.REACHABILITY_TIMEOUT_MICROS);
+                configured.getStatus().getAdoptionTimeoutMicros(),
+                replacement == null ? TrunkEndpoint.REACHABILITY_TIMEOUT_MICROS : MIN_DEATH_MICROS);
     }
 
     private void rememberDeadInstance(Instance instance) {

@@ -4,6 +4,7 @@ import io.callswitch.phones.PhoneSimulator;
 import io.callswitch.protocol.Trunks;
 import io.callswitch.protocol.proto.Event;
 import io.callswitch.protocol.proto.EventType;
+import io.callswitch.protocol.proto.Leg;
 import io.callswitch.protocol.proto.Role;
 import io.callswitch.protocol.proto.Signal;
 import io.callswitch.simulation.cluster.SimulatedCluster;
@@ -13,8 +14,12 @@ import io.callswitch.trunkclient.TrunkClient;
 import io.callswitch.trunkclient.TrunkLeg;
 import io.callswitch.trunkclient.TrunkSettings;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /** The production phone simulator, as one or more instances on machines of their own. */
@@ -28,6 +33,9 @@ public final class SimulatedPhones {
     private final PhoneRecorder recorder;
     private final List<Instance> instances = new ArrayList<>();
     private final List<String> endedLegIds = new ArrayList<>();
+    /** The legs whose records an estimate may await from an instance. A later handoff does not move that request. */
+    private final Map<Instance, Set<String>> awaitedLegIdsByInstance = new HashMap<>();
+
     private int machineCount;
     private boolean hasLostRecords;
     private boolean mayHaveSilentInstance;
@@ -115,6 +123,8 @@ public final class SimulatedPhones {
             hasLostRecords = true;
             recordLostRecords(Stream.concat(
                     endedLegIds.stream(), instance.getTrunk().getLegs().stream().map(TrunkLeg::getLegId)));
+            cluster.getChecker()
+                    .recordLostRecords(List.copyOf(awaitedLegIdsByInstance.getOrDefault(instance, Set.of())));
             if (closesConnections) {
                 instance.machine().crash();
             } else {
@@ -167,9 +177,25 @@ public final class SimulatedPhones {
         if (event.getType() == EventType.LEG_HANGUP
                 && !event.getBill().getLeg().getTrunk().equals(Trunks.MANUAL)) {
             endedLegIds.add(event.getLegId());
+            if (event.getBill().getEstimated()) {
+                recordAwaitedLegs(event.getCallId());
+            }
             if (hasLostRecords) {
                 recordLostRecords(Stream.of(event.getLegId()));
             }
+        }
+    }
+
+    private void recordAwaitedLegs(String callId) {
+        List<String> legIds = cluster.getHistory().getLiveCalls().stream()
+                .filter(call -> call.getCallId().equals(callId))
+                .flatMap(call -> call.getLegsList().stream())
+                .map(Leg::getLegId)
+                .toList();
+        for (Instance instance : instances) {
+            legIds.stream()
+                    .filter(legId -> instance.getTrunk().getLeg(legId) != null)
+                    .forEach(awaitedLegIdsByInstance.computeIfAbsent(instance, _ -> new LinkedHashSet<>())::add);
         }
     }
 

@@ -115,7 +115,8 @@ public final class BillCorrector {
         }
         boolean neverHadPhone = leg.getLastSignalSequence() == 0
                 && !leg.hasAdoption()
-                && (leg.getInstanceId() == report.getInstanceId()
+                && (leg.getInstanceId() == InstanceKey.UNASSIGNED
+                        || leg.getInstanceId() == report.getInstanceId()
                         || proposer.getNowMicros() - report.getUptimeMicros() < leg.getCreatedAtMicros());
         return neverHadPhone ? LegRecord.getDefaultInstance() : null;
     }
