@@ -3,12 +3,9 @@ package io.callswitch.transport;
 import io.callswitch.runtime.Scheduler;
 import io.callswitch.runtime.Worker;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.EventLoop;
 import java.security.SecureRandom;
 import java.time.Instant;
-import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
@@ -25,47 +22,25 @@ import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
-/**
- * A {@link Scheduler} on one thread that also serves sockets. A cycle first handles the peers' messages, timers and
- * submitted tasks, and flushes their output. Only then does it take new work from clients, if a round is due. A sync
- * comes last, when every socket has been flushed.
- */
+/** A {@link Scheduler} on one thread that also serves sockets. {@link CycleRunner} orders the work of each cycle. */
 public final class EventLoopScheduler implements Scheduler, AutoCloseable {
-    private static final String PACING_HANDLER_NAME = "pacing";
     private static final RoundIntervals UNPACED = RoundIntervals.createFixed(0);
     private static final double UPSTREAM_LEAD_FRACTION = 0.25;
     private static final long MAX_GAP_DELAY_MICROS = 15_000;
 
     private final String name;
     private final CycleLoop eventLoop;
-    private final Runnable cycleListener;
     private final RoundClock roundClock;
-    private final RoundPacer pacer;
+    private final CycleRunner cycles;
     private final RoundBarrier barrier;
     private final RoundGaps gaps;
     private final Consumer<Throwable> fatalErrorHandler;
     private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
-    private final Queue<Runnable> cycleEndTasks = new ArrayDeque<>();
-    private final Queue<Runnable> roundEndTasks = new ArrayDeque<>();
-    private final Queue<Runnable> roundSyncTasks = new ArrayDeque<>();
-    private final Queue<Runnable> flushTasks = new ArrayDeque<>();
-    private final Queue<Runnable> afterFlushTasks = new ArrayDeque<>();
     private final ParallelRunner parallelRunner;
     private final List<ThreadWorker> workers = new CopyOnWriteArrayList<>();
     private volatile @Nullable InlineWorker inlineWorker;
     private volatile @Nullable ChildLoops childLoops;
     private volatile int childLoopCount = 1;
-    private volatile long cycleCount;
-    private Release pendingRelease = Release.NONE;
-    private long releaseDeadlineMicros;
-    private boolean hasLateInput;
-
-    /** The output that waits for the child loops. */
-    private enum Release {
-        NONE,
-        ROUND,
-        LATE
-    }
 
     private EventLoopScheduler(
             String name,
@@ -74,18 +49,17 @@ public final class EventLoopScheduler implements Scheduler, AutoCloseable {
             @Nullable RoundClock coreClock,
             Consumer<Throwable> fatalErrorHandler) {
         this.name = name;
-        this.cycleListener = cycleListener;
         this.roundClock = coreClock != null
                 ? coreClock
                 : new RoundClock(this::getMonotonicMicros, this::getWallMicros, intervals);
-        this.pacer = new RoundPacer(roundClock, coreClock != null ? UPSTREAM_LEAD_FRACTION : 0);
+        var pacer = new RoundPacer(roundClock, coreClock != null ? UPSTREAM_LEAD_FRACTION : 0);
         this.barrier = new RoundBarrier(roundClock, pacer);
         this.gaps = new RoundGaps(roundClock);
         this.fatalErrorHandler = fatalErrorHandler;
         this.parallelRunner =
                 new ParallelRunner(name + "-helper", Runtime.getRuntime().availableProcessors());
-        Runnable iteration = this::runIteration;
-        this.eventLoop = new CycleLoop(name, () -> runGuarded(iteration));
+        this.cycles = new CycleRunner(this, pacer, barrier, gaps, cycleListener);
+        this.eventLoop = cycles.getLoop();
         // The first task starts the thread.
         eventLoop.execute(() -> {});
     }
@@ -133,7 +107,7 @@ public final class EventLoopScheduler implements Scheduler, AutoCloseable {
     }
 
     public long getCycleCount() {
-        return cycleCount;
+        return cycles.getCycleCount();
     }
 
     @Override
@@ -234,23 +208,22 @@ public final class EventLoopScheduler implements Scheduler, AutoCloseable {
 
     @Override
     public void runAtCycleEnd(Runnable task) {
-        cycleEndTasks.add(task);
+        cycles.runAtCycleEnd(task);
     }
 
     @Override
     public void runAtRoundEnd(Runnable task) {
-        roundEndTasks.add(task);
-        pacer.requestRound();
+        cycles.runAtRoundEnd(task);
     }
 
     @Override
     public void runAtRoundSync(Runnable task) {
-        roundSyncTasks.add(task);
+        cycles.runAtRoundSync(task);
     }
 
     @Override
     public void runAfterFlush(Runnable task) {
-        afterFlushTasks.add(task);
+        cycles.runAfterFlush(task);
     }
 
     @Override
@@ -275,26 +248,12 @@ public final class EventLoopScheduler implements Scheduler, AutoCloseable {
 
     /** From now on, a busy thread reads {@code channel} only in its rounds. Call it on this thread. Idempotent. */
     public void paceReads(Channel channel) {
-        if (channel.pipeline().get(PACING_HANDLER_NAME) != null) {
-            return;
-        }
-        Sockets.limitReadsPerRound(channel);
-        channel.closeFuture().addListener(_ -> eventLoop.getPoller().onClosed(channel));
-        channel.pipeline().addFirst(PACING_HANDLER_NAME, new ChannelInboundHandlerAdapter() {
-            @Override
-            public void channelReadComplete(ChannelHandlerContext context) {
-                context.fireChannelReadComplete();
-                pacer.requestRound();
-                if (pacer.isPaced()) {
-                    eventLoop.getPoller().moveToPacedSet(channel);
-                }
-            }
-        });
+        cycles.paceReads(channel);
     }
 
     /** Runs {@code task} once, after all end-of-cycle tasks of the current cycle. */
     void runAtFlush(Runnable task) {
-        flushTasks.add(task);
+        cycles.runAtFlush(task);
     }
 
     /** Sets the size of the result of {@link #createChildLoops}. */
@@ -314,7 +273,7 @@ public final class EventLoopScheduler implements Scheduler, AutoCloseable {
         Objects.requireNonNull(childLoops).getHelperLoop().execute(() -> {
             work.run();
             executeInline(() -> {
-                hasLateInput = true;
+                cycles.markLateInput();
                 callback.run();
             });
         });
@@ -348,7 +307,7 @@ public final class EventLoopScheduler implements Scheduler, AutoCloseable {
         if (inlineWorker != null) {
             return createWorker(name);
         }
-        var worker = new InlineWorker(name, this, eventLoop);
+        var worker = new InlineWorker(name, this, cycles);
         inlineWorker = worker;
         return worker;
     }
@@ -378,119 +337,14 @@ public final class EventLoopScheduler implements Scheduler, AutoCloseable {
         }
     }
 
-    boolean hasChildLoops() {
-        return childLoops != null;
+    @Nullable
+    ChildLoops getChildLoops() {
+        return childLoops;
     }
 
-    private void runIteration() {
-        runCycle();
-        InlineWorker worker = inlineWorker;
-        if (worker != null && worker.canStartTask()) {
-            worker.startTask();
-            gaps.onSyncEnded();
-            finishCycle();
-        }
-        cycleListener.run();
-    }
-
-    void runCycle() {
-        eventLoop.pollSockets(getWaitDeadlineMicros());
-        eventLoop.runTasks();
-        runAll(cycleEndTasks);
-        if (hasLateInput && pendingRelease != Release.NONE) {
-            Objects.requireNonNull(childLoops).markInput();
-        }
-        hasLateInput = false;
-        if (pendingRelease == Release.NONE) {
-            if (pacer.tryStartRound()) {
-                readClients();
-                startRelease(Release.ROUND);
-            } else if (barrier.needsLateRelease()) {
-                startRelease(Release.LATE);
-            }
-        }
-        if (pendingRelease != Release.NONE && canRelease()) {
-            releaseOutput();
-        }
-        if (pendingRelease == Release.NONE && barrier.tryPass()) {
-            finishCycle();
-            runAll(roundSyncTasks);
-        }
-        finishCycle();
-        long previousCycleCount = cycleCount;
-        cycleCount = previousCycleCount + 1;
-    }
-
-    private long getWaitDeadlineMicros() {
-        InlineWorker worker = inlineWorker;
-        if (worker != null && worker.canStartTask()) {
-            return getMonotonicMicros();
-        }
-        if (pendingRelease != Release.NONE) {
-            return canRelease() ? getMonotonicMicros() : releaseDeadlineMicros;
-        }
-        if (!roundSyncTasks.isEmpty() && barrier.isOpen()) {
-            return getMonotonicMicros();
-        }
-        return Math.min(pacer.getDeadlineMicros(), barrier.getDeadlineMicros());
-    }
-
-    private void readClients() {
-        if (pacer.isPaced()) {
-            finishCycle();
-            barrier.setPhase(RoundBarrier.Phase.READING);
-            ChildLoops loops = childLoops;
-            if (loops == null || loops.tryStartRead()) {
-                eventLoop.getPoller().pollPacedSet();
-            } else {
-                pacer.requestRound();
-            }
-            eventLoop.runTasks();
-            runAll(cycleEndTasks);
-        }
-    }
-
-    /** A loop that takes longer than half of the interval delays only its own output, to the next round. */
-    private void startRelease(Release release) {
-        pendingRelease = release;
-        releaseDeadlineMicros = getMonotonicMicros() + roundClock.getIntervalMicros() / 2;
-        ChildLoops loops = childLoops;
-        if (loops != null) {
-            loops.markInput();
-        }
-    }
-
-    private boolean canRelease() {
-        ChildLoops loops = childLoops;
-        return loops == null || loops.hasFinishedInput() || getMonotonicMicros() >= releaseDeadlineMicros;
-    }
-
-    private void releaseOutput() {
-        boolean late = pendingRelease == Release.LATE;
-        pendingRelease = Release.NONE;
-        if (!late) {
-            pacer.closeRound();
-            if (!pacer.isPaced()) {
-                eventLoop.getPoller().clearPacedSet();
-            }
-        }
-        barrier.setPhase(RoundBarrier.Phase.RELEASING);
-        for (int remaining = roundEndTasks.size(); remaining > 0; remaining--) {
-            runGuarded(roundEndTasks.remove());
-        }
-        runAll(cycleEndTasks);
-        barrier.sendMarkers(late);
-    }
-
-    private void finishCycle() {
-        // A flush can close a socket or make it writable, and the listeners can request more work.
-        while (!cycleEndTasks.isEmpty() || !flushTasks.isEmpty() || !afterFlushTasks.isEmpty()) {
-            runAll(cycleEndTasks);
-            runAll(flushTasks);
-            for (int remaining = afterFlushTasks.size(); remaining > 0; remaining--) {
-                runGuarded(afterFlushTasks.remove());
-            }
-        }
+    @Nullable
+    InlineWorker getInlineWorker() {
+        return inlineWorker;
     }
 
     void runAll(Queue<Runnable> tasks) {

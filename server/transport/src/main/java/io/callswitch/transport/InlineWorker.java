@@ -32,6 +32,7 @@ final class InlineWorker implements Worker, AutoCloseable {
     private static final long NOT_RUNNING = Long.MAX_VALUE;
 
     private final EventLoopScheduler scheduler;
+    private final CycleRunner cycles;
     private final CycleLoop loop;
 
     /** Has a permit while the loop's thread is in a task and the standby has not taken the loop. */
@@ -52,9 +53,10 @@ final class InlineWorker implements Worker, AutoCloseable {
     private volatile long inlineStartNanos = NOT_RUNNING;
     private volatile boolean closed;
 
-    InlineWorker(String name, EventLoopScheduler scheduler, CycleLoop loop) {
+    InlineWorker(String name, EventLoopScheduler scheduler, CycleRunner cycles) {
         this.scheduler = scheduler;
-        this.loop = loop;
+        this.cycles = cycles;
+        this.loop = cycles.getLoop();
         this.standby = Thread.ofPlatform().name(name).daemon().start(() -> scheduler.runGuarded(this::runStandby));
     }
 
@@ -89,7 +91,7 @@ final class InlineWorker implements Worker, AutoCloseable {
         Supplier<Runnable> task = tasks.remove();
         if (meanNanos > MAX_INLINE_MEAN_NANOS
                 || scheduler.getChildThreadCount() > 1
-                || (!scheduler.hasChildLoops() && sampleOccupancy())) {
+                || (scheduler.getChildLoops() == null && sampleOccupancy())) {
             standbyTask.set(task);
             LockSupport.unpark(standby);
         } else {
@@ -161,7 +163,7 @@ final class InlineWorker implements Worker, AutoCloseable {
         loop.takeOwnership();
         try {
             while (inlineStartNanos != NOT_RUNNING) {
-                scheduler.runCycle();
+                cycles.runCycle();
             }
         } finally {
             loopPermit.release();
