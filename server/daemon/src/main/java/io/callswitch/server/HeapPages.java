@@ -128,7 +128,7 @@ final class HeapPages {
     }
 
     /** The JVM opens the heap's file before most others, so the search is short. It finds none under another collector. */
-    private static OptionalInt findHeapDescriptor() throws IOException {
+    static OptionalInt findHeapDescriptor() throws IOException {
         try (DirectoryStream<Path> links = Files.newDirectoryStream(DESCRIPTOR_DIRECTORY)) {
             for (Path link : links) {
                 if (isHeapFile(link)) {
