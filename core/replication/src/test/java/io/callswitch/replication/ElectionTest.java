@@ -115,6 +115,32 @@ class ElectionTest {
     }
 
     @Test
+    void ignoresTheJitterThatOnlyOneFollowerHasSeen() {
+        scenario.simulation.runFor(60 * SECOND);
+        interruptLink("a", "c", 250_000);
+        interruptLink("a", "c", 400_000);
+        assertThat(scenario.getCount("elections")).isEqualTo(1);
+
+        scenario.getMachine("a").pause();
+        scenario.simulation.runFor(350_000);
+
+        assertThat(scenario.getCount("elections")).isEqualTo(2);
+    }
+
+    @Test
+    void leaderNoticesIsolationWithinTheLongestTimeout() {
+        for (String followerId : List.of("b", "c")) {
+            interruptLink(followerId, "a", 700_000);
+        }
+        assertThat(scenario.getLog("a").isLeader()).isTrue();
+
+        scenario.network.isolate("a");
+        scenario.simulation.runFor(810_000);
+
+        assertThat(scenario.getLog("a").isIsolated()).isTrue();
+    }
+
+    @Test
     void onlyReplicaWithNoLeaderAndNoMajorityIsIsolated() {
         scenario.network.partition(List.of("a"), List.of("b", "c", "d"));
         scenario.simulation.runFor(510_000);
@@ -285,5 +311,12 @@ class ElectionTest {
 
         assertThat(scenario.getStateMachine("a").resumeCount).isEqualTo(1);
         assertThat(scenario.getLog("a").canPropose()).isTrue();
+    }
+
+    private void interruptLink(String senderId, String receiverId, long durationMicros) {
+        scenario.network.blockLink(senderId, receiverId);
+        scenario.simulation.runFor(durationMicros);
+        scenario.network.unblockLink(senderId, receiverId);
+        scenario.simulation.runFor(SECOND);
     }
 }

@@ -121,6 +121,12 @@ public final class Liveness implements Network.ConnectionListener {
         return peers.getPeers().stream().anyMatch(peer -> peer.reachable && peer.replacementPending);
     }
 
+    /** Takes the report of another voter that it has lost {@code peer}. The peer may be unreachable when this returns. */
+    public void suspectPeer(Peer peer) {
+        peer.detector.recordSuspicion();
+        checkDeadlines();
+    }
+
     @Override
     public void onConnected(String peerId) {
         Peer peer = peers.findPeer(peerId);

@@ -2,6 +2,7 @@ package io.callswitch.replication.raft;
 
 import io.callswitch.replication.ReplicationSettings;
 import io.callswitch.replication.peer.LeaderDirectory;
+import io.callswitch.replication.peer.Liveness;
 import io.callswitch.replication.peer.Peer;
 import io.callswitch.replication.peer.PeerExchange;
 import io.callswitch.replication.peer.PeerOutbox;
@@ -27,6 +28,7 @@ public final class NodeContext {
 
     final PeerOutbox outbox;
     final LeaderDirectory directory;
+    final Liveness liveness;
     final ReplicaScheduler replicaScheduler;
     final Policies policies;
     final NodeHealth health;
@@ -55,6 +57,7 @@ public final class NodeContext {
         this.peers = exchange.getPeers();
         this.outbox = exchange.getOutbox();
         this.directory = exchange.getDirectory();
+        this.liveness = exchange.getLiveness();
         this.replicaScheduler =
                 new ReplicaScheduler(scheduler, settings.timing().tickMicros());
         this.policies = policies;

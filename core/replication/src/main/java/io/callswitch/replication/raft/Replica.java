@@ -151,6 +151,10 @@ final class Replica implements ReplicatedLog {
     }
 
     private void handlePreVote(Peer sender, long term, VoteRequest request) {
+        if (role instanceof Follower follower && term >= log.getTerm()) {
+            // This ends the role if the leader has been silent for the shortest timeout.
+            node.liveness.suspectPeer(follower.getLeader());
+        }
         if (role instanceof Leaderless leaderless) {
             leaderless.handlePreVote(sender, term, request);
         } else {
