@@ -14,6 +14,7 @@ import io.callswitch.replication.Replication;
 import io.callswitch.runtime.Environment;
 import io.callswitch.runtime.PeerFormats;
 import io.callswitch.shard.admission.NodeLoad;
+import io.callswitch.shard.legacy.LegacyWaitReporter;
 import io.callswitch.shard.proto.CallRead;
 import io.callswitch.shard.routing.Failures;
 import io.callswitch.shard.routing.LocalShards;
@@ -24,6 +25,7 @@ import io.callswitch.shard.routing.RequestRouter;
 import io.callswitch.shard.routing.ShardRequest;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 
 /**
  * The entry point for commands, signals and reads on every node. It finds the call's owner, and retries across handoffs
@@ -48,6 +50,12 @@ public final class CallRequests {
     /** Returns the node's inputs to admission. */
     public NodeLoad getLoad() {
         return load;
+    }
+
+    /** Returns how many requests of {@code application} have waited in a long queue of an owner. Any thread may use the result. */
+    public LongSupplier getQueuedCount(String application) {
+        int applicationKey = RequestIds.computeApplicationKey(application);
+        return () -> router.getBackpressure().getQueuedCount(applicationKey);
     }
 
     /** Runs an {@code originate} or {@code incoming} command. */
@@ -82,7 +90,7 @@ public final class CallRequests {
         submitRequest(
                 request.getApplicationKey(),
                 request.selectShard(cluster.getShardCount()),
-                reply -> ((Reply.Succeeded) reply).result(),
+                reply -> LegacyWaitReporter.removeWait(((Reply.Succeeded) reply).result()),
                 callback);
     }
 

@@ -261,6 +261,11 @@ public final class ShardHost implements StateMachine.Factory {
         }
 
         @Override
+        public void sendBackpressure() {
+            loop.link().postToCore(attempt::sendBackpressure);
+        }
+
+        @Override
         public void sendRedirect() {
             loop.link().postToCore(attempt::sendRedirect);
         }

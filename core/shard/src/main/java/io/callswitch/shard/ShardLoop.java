@@ -223,6 +223,12 @@ final class ShardLoop {
         }
 
         @Override
+        public boolean isRepeatedCreation(ShardRequest request) {
+            ShardOwner owner = owners.get(request.getShard());
+            return owner != null && owner.isRepeatedCreation(request);
+        }
+
+        @Override
         public int estimateTargetBytes(ShardRequest request) {
             ShardOwner owner = owners.get(request.getShard());
             return owner == null ? 0 : owner.estimateTargetBytes(request);
@@ -232,12 +238,14 @@ final class ShardLoop {
     private final class ReplicaListener implements ShardReplica.Listener {
         @Override
         public void onOwnerChanged(int shard, @Nullable ShardOwner owner) {
+            int previousCount = owners.size();
             if (owner == null) {
                 owners.remove(shard);
             } else {
                 owners.put(shard, owner);
                 node.trunks().announceOwnership();
             }
+            admission.changeShardCount(previousCount, owners.size());
             updateFigures();
         }
 

@@ -38,7 +38,7 @@ public record ShardSettings(
                 1_500_000,
                 new Retention(15 * 60_000_000L, 24 * 3_600_000_000L),
                 new Limits(64 << 20, 8192, 32 << 20, 16_000_000, memoryBytes, 64 << 20, 128 << 20),
-                new Overload(15_000));
+                new Overload(15_000, 60));
     }
 
     public ShardSettings withRetention(Retention newRetention) {
@@ -69,26 +69,13 @@ public record ShardSettings(
                 overload);
     }
 
-    public ShardSettings withOverload(Overload newOverload) {
-        return new ShardSettings(
-                tickMicros,
-                resendMicros,
-                offlineTimeoutMicros,
-                unknownTimeoutMicros,
-                lockTimeoutMicros,
-                maintenanceMicros,
-                applyDelayMicros,
-                retention,
-                limits,
-                newOverload);
-    }
-
     /**
      * When the cluster refuses new calls.
      *
      * @param targetDelayMicros the queueing delay at which an overloaded owner holds its commits. An action passes several queues, and must reach its consumers within 200 ms.
+     * @param coldTargetFactor the multiple of that delay which a new process adds. It is slow until it has compiled the code of its first traffic, and then catches up by itself.
      */
-    public record Overload(long targetDelayMicros) {}
+    public record Overload(long targetDelayMicros, int coldTargetFactor) {}
 
     /**
      * The lifetimes of request ids. They seed the cluster settings, and apply to a shard until its log has lifetimes.

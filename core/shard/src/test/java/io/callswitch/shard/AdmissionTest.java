@@ -1,44 +1,40 @@
 package io.callswitch.shard;
 
+import static io.callswitch.shard.RequestFlow.runFlows;
 import static io.callswitch.shard.TestCluster.GATEWAY;
 import static io.callswitch.shard.TestCluster.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.callswitch.protocol.ClusterSetting;
 import io.callswitch.protocol.ErrorCode;
-import io.callswitch.protocol.Problem;
-import io.callswitch.protocol.Result;
 import io.callswitch.protocol.proto.Command;
 import io.callswitch.protocol.proto.CommandResult;
 import io.callswitch.protocol.proto.Signal;
 import io.callswitch.protocol.proto.SignalAck;
-import io.callswitch.replication.ReplicationSettings;
 import io.callswitch.runtime.LatencyHistogram;
 import io.callswitch.testkit.LinkConditions;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.LongSummaryStatistics;
-import java.util.function.Consumer;
-import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** The rules of admission. Its constants are judged by the workload {@code overload}, since simulated threads are never busy. */
+/** The rules of admission. Its constants are judged by the workload {@code overload}. */
 class AdmissionTest {
-    private static final long STEP_MICROS = 10_000;
-    /** A simulated node stays cold and idle, which raises this target to about 10 ms. */
-    private static final long TARGET_DELAY_MICROS = 60;
+    /** A simulated node is idle, which triples this target. */
+    static final long TARGET_DELAY_MICROS = 3500;
 
-    private final TestCluster cluster = new TestCluster(
-            1,
-            ShardSettings.createDefault().withOverload(new ShardSettings.Overload(TARGET_DELAY_MICROS)),
-            ReplicationSettings.createDefault());
+    private final TestCluster cluster = RequestFlow.createWarmCluster(TARGET_DELAY_MICROS);
+
+    private long backlogMicros;
 
     @Test
     void admitsStepOfTenTimesTheRateWhileCommitsArePrompt() {
         runFlows(2, createCalls("router", 200));
 
-        Flow step = createCalls("router", 2000);
+        RequestFlow step = createCalls("router", 2000);
         runFlows(1, step);
 
         assertThat(step.refusals).isEmpty();
@@ -51,8 +47,8 @@ class AdmissionTest {
                 id -> cluster.getNode(id).setSetting(ClusterSetting.MAX_NEW_CALLS_PER_SECOND, 500));
         runFlows(2, createCalls("dialer", 1500));
 
-        Flow dialer = createCalls("dialer", 1500);
-        Flow crm = createCalls("crm", 100);
+        RequestFlow dialer = createCalls("dialer", 1500);
+        RequestFlow crm = createCalls("crm", 100);
         runFlows(4, dialer, crm);
 
         assertThat(crm.refusals).isEmpty();
@@ -70,13 +66,13 @@ class AdmissionTest {
         String callId = cluster.createCallIn(0).getCallId();
         runFlows(3, createCalls("router", 200));
         delayLinks(30_000);
-        Flow baseline = createCalls("router", 200);
+        RequestFlow baseline = createCalls("router", 200);
         runFlows(2, baseline);
 
-        Flow surge = createCalls("router", 2000);
-        Flow live = createUpdates("router", callId, 100);
+        RequestFlow surge = createCalls("router", 2000);
+        RequestFlow live = createUpdates("router", callId, 100);
         runFlows(2, surge, live);
-        Flow afterSurge = createCalls("router", 100);
+        RequestFlow afterSurge = createCalls("router", 100);
         runFlows(1, afterSurge);
 
         assertThat(baseline.refusals).isEmpty();
@@ -93,33 +89,84 @@ class AdmissionTest {
         cluster.network.setConditions(LinkConditions.createDefault());
         runFlows(1, createCalls("router", 1000));
 
-        Flow later = createCalls("router", 1000);
+        RequestFlow later = createCalls("router", 1000);
         runFlows(1, later);
 
         assertThat(later.refusals).isEmpty();
     }
 
     @Test
-    void refusesOnlyTheFloodOfCommandsAndNoHangup() {
+    void runsFloodOfPipelinedCommandsInOrderAndSlowsOnlyItsSender() {
         String floodedId = cluster.createCallIn(0).getCallId();
         String otherId = cluster.createCallIn(0).getCallId();
         runFlows(2, createUpdates("crm", otherId, 100));
         delayLinks(60_000);
-        runFlows(1, createUpdates("flood", floodedId, 3000));
+        runFlows(0.5, createUpdates("crm", otherId, 100));
 
-        Flow flood = createUpdates("flood", floodedId, 3000);
-        Flow crm = createUpdates("crm", otherId, 100);
-        var hangups = new Flow(
-                "flood",
-                floodedId,
-                100,
-                () -> cluster.createCommand(Command.Type.HANGUP).setLegId("absent"));
-        runFlows(2, flood, crm, hangups);
+        List<Response<CommandResult>> flood = new ArrayList<>();
+        RequestFlow crm = createUpdates("crm", otherId, 100);
+        while (flood.size() < 3000) {
+            for (int count = 0; count < 30; count++) {
+                flood.add(cluster.sendCommandAs("flood", floodedId, cluster.createUpdate()));
+            }
+            runFlows(0.01, crm);
+        }
+        runFlows(1, crm);
 
-        assertThat(flood.refusals).hasSizeGreaterThan(3000);
-        assertThat(hangups.refusals).isEmpty();
+        assertThat(flood.getLast().isDone()).isFalse();
+        assertThat(countQueuedRequests("flood")).isPositive();
+        assertThat(countQueuedRequests("crm")).isZero();
         assertThat(crm.refusals).isEmpty();
         assertThat(crm.latencyMicros.getMax()).isLessThan(4 * 60_000 + 50_000);
+        cluster.network.setConditions(LinkConditions.createDefault());
+        assertThat(flood.stream()
+                        .map(response -> response.awaitValue().getSequence())
+                        .toList())
+                .isSorted();
+    }
+
+    @Test
+    void givesEveryCallerItsTurnAmongRetries() {
+        TestCluster.SWITCH_IDS.forEach(
+                id -> cluster.getNode(id).setSetting(ClusterSetting.MAX_NEW_CALLS_PER_SECOND, 200));
+        runFlows(1, createCalls("router", 200));
+        RequestFlow early = createCalls("router", 600).enableRetries();
+        runFlows(1, early);
+
+        runFlows(10, createCalls("router", 600).enableRetries());
+
+        assertThat(early.refusals).hasSizeGreaterThan(300);
+        assertThat(early.results).hasSize(600);
+    }
+
+    @Test
+    void answersRetryOfExistingCallDuringOverload() {
+        Command.Builder creation = cluster.createOriginate();
+        CommandResult call = cluster.createCall(GATEWAY, creation).awaitValue();
+        TestCluster.SWITCH_IDS.forEach(
+                id -> cluster.getNode(id).setSetting(ClusterSetting.MAX_NEW_CALLS_PER_SECOND, 1));
+        runFlows(1, createCalls(TestCluster.APPLICATION, 1000));
+
+        assertThat(cluster.createCall(GATEWAY, creation).awaitValue().getCallId())
+                .isEqualTo(call.getCallId());
+    }
+
+    /** The links' delay is that of a queue, which the cluster serves at {@code capacity}. The baseline is 1,000 calls a second. */
+    @ParameterizedTest
+    @ValueSource(ints = {2000, 700})
+    void deliversTheCapacityOfSaturatedNodesWithBoundedDelay(int capacity) {
+        var saturated = RequestFlow.createWarmCluster(15_000);
+        List<String> liveCallIds = IntStream.range(0, TestCluster.SHARD_COUNT)
+                .mapToObj(shard -> saturated.createCallIn(shard).getCallId())
+                .toList();
+        runFlows(4, new RequestFlow(saturated, "router", "", 1000, saturated::createOriginate));
+        TestCluster.SWITCH_IDS.forEach(id -> saturated.getMachine(id).saturateThreads());
+        runAgainstCapacity(saturated, liveCallIds, capacity, 3);
+
+        RequestFlow surge = runAgainstCapacity(saturated, liveCallIds, capacity, 3);
+
+        assertThat(surge.results.size()).isBetween(3 * capacity * 8 / 10, 3 * capacity * 11 / 10);
+        assertThat(surge.latencyMicros.getMax()).isLessThan(200_000);
     }
 
     @Test
@@ -129,11 +176,11 @@ class AdmissionTest {
         runFlows(15, createUpdates("crm", otherId, 300));
         delayLinks(60_000);
 
-        Flow crm = createUpdates("crm", otherId, 300);
-        Flow flood = createUpdates("flood-1", floodedId, 1000);
+        RequestFlow crm = createUpdates("crm", otherId, 300);
+        RequestFlow flood = createUpdates("flood-1", floodedId, 1000);
         runFlows(3, crm, flood, createUpdates("flood-2", floodedId, 1000), createUpdates("flood-3", floodedId, 1000));
 
-        assertThat(flood.refusals).hasSizeGreaterThan(1500);
+        assertThat(flood.results).hasSizeLessThan(1500);
         assertThat(crm.refusals).isEmpty();
         assertThat(crm.latencyMicros.getMax()).isLessThan(4 * 60_000 + 50_000);
     }
@@ -152,7 +199,7 @@ class AdmissionTest {
             Signal signal = TestCluster.createSignal(call, signals.size(), Signal.Type.RINGING);
             cluster.getNode(GATEWAY).requests.sendSignal("phones", signal, signals.getLast());
         }
-        Flow crm = createUpdates("crm", otherId, 100);
+        RequestFlow crm = createUpdates("crm", otherId, 100);
         runFlows(1, crm);
 
         assertThat(signals.getLast().isDone()).isFalse();
@@ -168,7 +215,7 @@ class AdmissionTest {
         runFlows(1, createUpdates("crm", otherId, 100));
         delayLinks(60_000);
         runFlows(1, createUpdates("crm", otherId, 100));
-        Flow crm = createUpdates("crm", otherId, 1000);
+        RequestFlow crm = createUpdates("crm", otherId, 1000);
         createUpdates("flood", floodedId, 200_000).sendRequests();
         crm.sendRequests();
         cluster.runFor(62_000);
@@ -179,7 +226,7 @@ class AdmissionTest {
         TestCluster.NODE_IDS.forEach(id -> cluster.getMachine(id).resume());
         cluster.runFor(SECOND);
 
-        assertThat(cluster.getCounter("call_requests_shed")).isPositive();
+        assertThat(cluster.getCounter("call_requests_shed")).isZero();
         assertThat(crm.latencyMicros.getCount()).isEqualTo(10);
     }
 
@@ -215,10 +262,10 @@ class AdmissionTest {
                 .startReports(new LatencyHistogram(), () -> lagMicros[0]);
         runFlows(3, createCalls("router", 200));
         lagMicros[0] = SECOND;
-        Flow baseline = createCalls("router", 200);
+        RequestFlow baseline = createCalls("router", 200);
         runFlows(2, baseline);
-        Flow surge = createCalls("router", 2000);
-        Flow live = createUpdates("router", callId, 3000);
+        RequestFlow surge = createCalls("router", 2000);
+        RequestFlow live = createUpdates("router", callId, 3000);
         runFlows(2, surge, live);
 
         assertThat(live.refusals).isEmpty();
@@ -250,62 +297,38 @@ class AdmissionTest {
         laterUpdate.awaitValue();
     }
 
+    private RequestFlow runAgainstCapacity(TestCluster target, List<String> liveCallIds, int capacity, int seconds) {
+        var surge = new RequestFlow(target, "router", "", 5000, target::createOriginate);
+        // Live calls keep the delay's samples coming while no new call is admitted.
+        RequestFlow[] flows = Stream.concat(
+                        Stream.of(surge),
+                        liveCallIds.stream().map(id -> new RequestFlow(target, "crm", id, 50, target::createUpdate)))
+                .toArray(RequestFlow[]::new);
+        for (long step = 0; step < seconds * SECOND / RequestFlow.STEP_MICROS; step++) {
+            long entryCount = target.getCounter("shard_entries");
+            runFlows(0.01, flows);
+            long workMicros =
+                    (target.getCounter("shard_entries") - entryCount) * SECOND / (capacity + 50L * liveCallIds.size());
+            backlogMicros = Math.max(0, backlogMicros + workMicros - RequestFlow.STEP_MICROS);
+            long delayMicros = 100 + backlogMicros / 2;
+            target.network.setConditions(LinkConditions.createDefault().withDelay(delayMicros, delayMicros));
+        }
+        return surge;
+    }
+
+    private long countQueuedRequests(String application) {
+        return cluster.getNode(GATEWAY).requests.getQueuedCount(application).getAsLong();
+    }
+
     private void delayLinks(long delayMicros) {
         cluster.network.setConditions(LinkConditions.createDefault().withDelay(delayMicros, delayMicros));
     }
 
-    private Flow createCalls(String application, int rate) {
-        return new Flow(application, "", rate, cluster::createOriginate);
+    private RequestFlow createCalls(String application, int rate) {
+        return new RequestFlow(cluster, application, "", rate, cluster::createOriginate);
     }
 
-    private Flow createUpdates(String application, String callId, int rate) {
-        return new Flow(application, callId, rate, cluster::createUpdate);
-    }
-
-    /** Runs {@code flows} for {@code seconds}. The last requests' results may come later. */
-    private void runFlows(int seconds, Flow... flows) {
-        for (long step = 0; step < seconds * SECOND / STEP_MICROS; step++) {
-            Stream.of(flows).forEach(Flow::sendRequests);
-            cluster.runFor(STEP_MICROS);
-        }
-    }
-
-    /** One application's commands to {@code targetId}, or its new calls if that is empty. */
-    private final class Flow {
-        final List<Problem> refusals = new ArrayList<>();
-        /** Of the requests that succeeded. */
-        final LongSummaryStatistics latencyMicros = new LongSummaryStatistics();
-
-        private final String application;
-        private final String targetId;
-        private final int rate;
-        private final Supplier<Command.Builder> createCommand;
-
-        Flow(String application, String targetId, int rate, Supplier<Command.Builder> createCommand) {
-            this.application = application;
-            this.targetId = targetId;
-            this.rate = rate;
-            this.createCommand = createCommand;
-        }
-
-        void sendRequests() {
-            long startMicros = cluster.simulation.getNowMicros();
-            Consumer<Result<CommandResult>> callback = result -> {
-                if (!(result instanceof Result.Failure<CommandResult>(Problem problem))) {
-                    latencyMicros.accept(cluster.simulation.getNowMicros() - startMicros);
-                } else if (Response.isRetryable(result)) {
-                    refusals.add(problem);
-                }
-            };
-            CallRequests requests = cluster.getNode(GATEWAY).requests;
-            for (long index = 0; index < rate * STEP_MICROS / SECOND; index++) {
-                if (targetId.isEmpty()) {
-                    requests.createCall(application, createCommand.get().build(), callback);
-                } else {
-                    requests.sendCommand(
-                            application, targetId, createCommand.get().build(), callback);
-                }
-            }
-        }
+    private RequestFlow createUpdates(String application, String callId, int rate) {
+        return new RequestFlow(cluster, application, callId, rate, cluster::createUpdate);
     }
 }

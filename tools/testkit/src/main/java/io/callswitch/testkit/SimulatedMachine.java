@@ -19,6 +19,7 @@ public final class SimulatedMachine {
     private final Map<String, Double> stoppedProcessCounters = new TreeMap<>();
     private DelayRange workerDelay = new DelayRange(50, 1_000);
     private long wallOffsetMicros = WALL_ORIGIN_MICROS;
+    private boolean saturated;
     private Release release = Release.CURRENT;
     private @Nullable SimulatedProcess process;
 
@@ -105,6 +106,11 @@ public final class SimulatedMachine {
         workerDelay = delay;
     }
 
+    /** From now on, the machine's threads report that they are always busy. Their tasks take no longer. */
+    public void saturateThreads() {
+        saturated = true;
+    }
+
     /** Sets the release of the processes that start from now on. */
     public void installRelease(Release installedRelease) {
         release = installedRelease;
@@ -112,6 +118,10 @@ public final class SimulatedMachine {
 
     Release getRelease() {
         return release;
+    }
+
+    boolean isSaturated() {
+        return saturated;
     }
 
     DelayRange getWorkerDelay() {

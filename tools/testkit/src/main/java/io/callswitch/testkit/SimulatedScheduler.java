@@ -50,6 +50,11 @@ final class SimulatedScheduler implements Scheduler {
     }
 
     @Override
+    public long getBusyMicros() {
+        return process.getMachine().isSaturated() ? simulation.getNowMicros() : 0;
+    }
+
+    @Override
     public RandomGenerator getRandom() {
         requireOwnThread();
         return random;

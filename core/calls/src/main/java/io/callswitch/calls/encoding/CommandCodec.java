@@ -71,6 +71,7 @@ public final class CommandCodec {
         output.writeString(CommandResult.RECORDING_ID_FIELD_NUMBER, result.getRecordingId());
         output.writeString(CommandResult.CONFERENCE_ID_FIELD_NUMBER, result.getConferenceId());
         output.writeStrings(CommandResult.SUCCESSORS_FIELD_NUMBER, result.getSuccessorsList());
+        output.writeVarint(CommandResult.WAIT_MICROS_FIELD_NUMBER, result.getWaitMicros());
         return output.toByteString();
     }
 }

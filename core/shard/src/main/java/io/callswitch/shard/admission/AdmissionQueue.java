@@ -1,26 +1,25 @@
 package io.callswitch.shard.admission;
 
+import io.callswitch.protocol.ErrorCode;
 import io.callswitch.protocol.Problem;
-import io.callswitch.protocol.proto.Command;
 import io.callswitch.shard.routing.Attempt;
 import io.callswitch.shard.routing.ShardRequest;
 import java.util.ArrayDeque;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.ToIntFunction;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The attempts that exceed a {@link RateLimit}, in one queue for each {@link ShareKey}. The queues are served round-robin, so a sender that asks
- * for less than the others get does not wait. Each can also have a reserved rate, which follows its own baseline.
- *
- * <p>An attempt is refused only after a timeout, so a pause or a step in the load refuses nothing. That refusal shows a lasting excess, and
- * the same sender's further ones are prompt.
+ * The attempts that exceed a {@link RateLimit}, as a hierarchical token bucket. Tenants take turns, and so do the senders of each tenant, so
+ * one that asks for less than the others get does not wait. Each tenant and each sender also has a reserved rate, which follows its own
+ * baseline. An attempt runs if the limit or one of its two reservations has a token, and it counts against all three.
  */
 final class AdmissionQueue {
-    /** The time since a sender's last refusal for which {@code overloadTimeoutMicros} applies. */
-    private static final long OVERLOAD_MICROS = 1_000_000;
+    /** The time for which one timeout shows an overload. */
+    static final long OVERLOAD_MICROS = 1_000_000;
     /** There may be thousands of shares, so they are updated less often than the limit. */
     private static final double SHARE_INTERVAL_SECONDS = 0.2;
 
@@ -29,207 +28,262 @@ final class AdmissionQueue {
     private final RateLimit limit;
     private final Policy policy;
     private final int maxLength;
-    private final ToIntFunction<ShardRequest> getCost;
-    private final Consumer<Attempt> runner;
-    private final Map<ShareKey, Share> shares = new HashMap<>();
-    /** The shares that have waiting attempts, in the order in which they are served. */
-    private final ArrayDeque<Share> waitingShares = new ArrayDeque<>();
+    private final Stage stage;
+    private final Map<String, Tenant> tenants = new HashMap<>();
+    /** The tenants that have waiting attempts, in the order in which they are served. */
+    private final ArrayDeque<Tenant> waitingTenants = new ArrayDeque<>();
 
     private double shareIntervalSeconds;
-    private long refusalCount;
+    private double reservedFactor;
+    private long overflowCount;
     private long overloadEndMicros = Long.MIN_VALUE;
-
-    /** Which of one sender's attempts runs next. */
-    enum Order {
-        OLDEST_FIRST,
-        /** For independent attempts: those that run have hardly waited, and those that wait are the ones that are refused. */
-        NEWEST_FIRST
-    }
 
     /**
      * @param minRate see {@link RateLimit}
      * @param recentSeconds see {@link RateLimit}
-     * @param reservedFactor the multiple of its own baseline that a sender gets whatever the limit is, or 0
-     * @param minExpiringLength a sender with a shorter queue is no cause of the overload, and is not refused
-     * @param overloadTimeoutMicros replaces {@code timeoutMicros} for a sender that was just refused
      */
     record Policy(
             double minRate,
             double recentSeconds,
-            double reservedFactor,
             Function<ShardRequest, ShareKey> getKey,
-            Order order,
-            int minExpiringLength,
-            long timeoutMicros,
-            long overloadTimeoutMicros,
-            Problem refusal) {}
+            Supplier<WaitingAttempts> createQueue) {}
 
-    private record Waiter(Attempt attempt, long arrivalMicros) {}
+    /** What follows the queue. */
+    interface Stage {
+        void runAttempt(Attempt attempt, long nowMicros);
 
-    private final class Share {
-        final ArrayDeque<Waiter> waiters = new ArrayDeque<>(0);
-        final RateLimit reservation;
+        /** Returns the tokens that {@code request} takes if it runs now. */
+        default int getCost(ShardRequest request) {
+            return 1;
+        }
+
+        /** Returns the fixed limit that the next attempt of {@code tenant} must wait for, or null. */
+        default @Nullable Problem checkQuota(String tenant, long nowMicros) {
+            return null;
+        }
+    }
+
+    private abstract class Share {
+        final RateLimit reservation = new RateLimit(MIN_SHARE_RATE, SHARE_INTERVAL_SECONDS);
         long overloadEndMicros = Long.MIN_VALUE;
+        private double appliedFactor;
 
-        Share(long nowMicros) {
-            reservation = new RateLimit(MIN_SHARE_RATE, SHARE_INTERVAL_SECONDS, nowMicros);
+        Share() {
             // A sender whose first traffic is a flood must not get that as its baseline.
             reservation.assumeIdleHistory();
         }
 
+        abstract boolean hasWaiters();
+
         boolean hasReservedToken(long nowMicros) {
-            return policy.reservedFactor() > 0 && reservation.refillTokens(nowMicros);
+            if (appliedFactor != reservedFactor) {
+                updateReservation(nowMicros);
+            }
+            return reservedFactor > 0 && reservation.hasToken(nowMicros);
         }
 
-        Attempt removeNextAttempt() {
-            return (policy.order() == Order.OLDEST_FIRST ? waiters.removeFirst() : waiters.removeLast()).attempt();
+        void updateReservation(long nowMicros) {
+            appliedFactor = reservedFactor;
+            reservation.updateRate(/* factor= */ 0, reservedFactor, nowMicros);
         }
 
         boolean isLimited(long nowMicros) {
-            return !waiters.isEmpty() || nowMicros < overloadEndMicros;
+            return hasWaiters() || nowMicros < overloadEndMicros;
         }
     }
 
-    /**
-     * @param maxLength bounds each sender's queue
-     * @param getCost returns the tokens that a request takes if it runs now
-     * @param runner gets the admitted attempts
-     */
-    AdmissionQueue(
-            Policy policy,
-            int maxLength,
-            ToIntFunction<ShardRequest> getCost,
-            Consumer<Attempt> runner,
-            long nowMicros) {
-        this.limit = new RateLimit(policy.minRate(), policy.recentSeconds(), nowMicros);
+    private final class Tenant extends Share {
+        final String id;
+        final Map<ShareKey, Sender> senders = new HashMap<>();
+        final ArrayDeque<Sender> waitingSenders = new ArrayDeque<>(0);
+
+        Tenant(String id) {
+            this.id = id;
+        }
+
+        @Override
+        boolean hasWaiters() {
+            return !waitingSenders.isEmpty();
+        }
+    }
+
+    private final class Sender extends Share {
+        final WaitingAttempts attempts = policy.createQueue().get();
+
+        @Override
+        boolean hasWaiters() {
+            return attempts.getLength() > 0;
+        }
+    }
+
+    /** {@code maxLength} bounds each sender's queue. */
+    AdmissionQueue(Policy policy, int maxLength, Stage stage) {
+        this.limit = new RateLimit(policy.minRate(), policy.recentSeconds());
         this.policy = policy;
         this.maxLength = maxLength;
-        this.getCost = getCost;
-        this.runner = runner;
+        this.stage = stage;
     }
 
     RateLimit getLimit() {
         return limit;
     }
 
+    /** Sets the multiple of its own baseline that a tenant or a sender gets, whatever the limit is. */
+    void setReservedFactor(double factor) {
+        reservedFactor = factor;
+    }
+
     /** Returns whether an attempt with the key of {@code request} waits. */
     boolean hasWaiters(ShardRequest request) {
-        Share share = isEmpty() ? null : shares.get(policy.getKey().apply(request));
-        return share != null && !share.waiters.isEmpty();
+        Tenant tenant = isEmpty() ? null : tenants.get(ShareKey.getTenant(request));
+        Sender sender =
+                tenant == null ? null : tenant.senders.get(policy.getKey().apply(request));
+        return sender != null && sender.hasWaiters();
     }
 
     boolean isEmpty() {
-        return waitingShares.isEmpty();
+        return waitingTenants.isEmpty();
     }
 
-    /** Returns whether an attempt has recently outlasted its timeout, which shows a lasting excess. */
+    /** Returns whether an attempt has recently outlasted its timeout for lack of a token, which shows a lasting excess. */
     boolean isOverloaded(long nowMicros) {
         return nowMicros < overloadEndMicros;
     }
 
-    long getRefusalCount() {
-        return refusalCount;
+    long getOverflowCount() {
+        return overflowCount;
     }
 
     void submitAttempt(Attempt attempt, long nowMicros) {
-        ShareKey key = policy.getKey().apply(attempt.getRequest());
-        Share share = shares.get(key);
-        if (share == null) {
-            share = new Share(nowMicros);
-            shares.put(key, share);
-        }
-        if (isEmpty() && limit.refillTokens(nowMicros)) {
-            runWithSharedTokens(share, attempt);
-        } else if (share.waiters.isEmpty() && share.hasReservedToken(nowMicros)) {
-            runWithReservedToken(share, attempt);
-        } else if (share.waiters.size() >= maxLength) {
-            refuseAttempt(share, attempt, nowMicros);
+        Tenant tenant = obtainTenant(ShareKey.getTenant(attempt.getRequest()));
+        Sender sender = obtainSender(tenant, policy.getKey().apply(attempt.getRequest()));
+        boolean hasToken = (isEmpty() && limit.hasToken(nowMicros))
+                || (!tenant.hasWaiters() && tenant.hasReservedToken(nowMicros))
+                || (!sender.hasWaiters() && sender.hasReservedToken(nowMicros));
+        if (hasToken && stage.checkQuota(tenant.id, nowMicros) == null) {
+            runAttempt(tenant, sender, attempt, nowMicros);
+        } else if (sender.attempts.getLength() >= maxLength) {
+            overflowCount++;
+            attempt.sendFailure(new Problem(
+                    ErrorCode.OVERLOADED,
+                    "This sender has " + maxLength + " requests waiting at one owner, which is its limit."));
         } else {
-            if (share.waiters.isEmpty()) {
-                waitingShares.addLast(share);
+            if (!tenant.hasWaiters()) {
+                waitingTenants.addLast(tenant);
             }
-            share.waiters.addLast(new Waiter(attempt, nowMicros));
+            if (!sender.hasWaiters()) {
+                tenant.waitingSenders.addLast(sender);
+            }
+            sender.attempts.addAttempt(attempt, nowMicros);
         }
     }
 
-    /** Runs as many waiting attempts as the reservations and the limit allow. */
+    /** Runs as many waiting attempts as the reservations, the limit and the quotas allow. */
     void runAttempts(long nowMicros) {
-        for (Share share : waitingShares) {
-            while (!share.waiters.isEmpty() && share.hasReservedToken(nowMicros)) {
-                runWithReservedToken(share, share.removeNextAttempt());
-            }
-        }
-        waitingShares.removeIf(share -> share.waiters.isEmpty());
-        while (!isEmpty() && limit.refillTokens(nowMicros)) {
-            Share share = waitingShares.removeFirst();
-            Attempt attempt = share.removeNextAttempt();
-            if (!share.waiters.isEmpty()) {
-                waitingShares.addLast(share);
-            }
-            runWithSharedTokens(share, attempt);
+        boolean hasRun = !isEmpty();
+        while (hasRun) {
+            hasRun = tryRunNextAttempt(nowMicros);
         }
     }
 
-    /** Ends an interval of {@code seconds}, and refuses the attempts that have timed out if {@code mayRefuse}. */
-    void endInterval(double seconds, boolean mayRefuse, long nowMicros) {
-        limit.endInterval(seconds, !isEmpty() || isOverloaded(nowMicros));
+    /** Ends an interval of {@code seconds}, and checks the timeouts. */
+    void endInterval(double seconds, long nowMicros) {
         // If the loop has stalled, an attempt has timed out without a chance to run.
         runAttempts(nowMicros);
-        if (mayRefuse) {
-            waitingShares.forEach(share -> refuseExpiredAttempts(share, nowMicros));
+        boolean limited = false;
+        for (Tenant tenant : waitingTenants) {
+            Problem quotaRefusal = stage.checkQuota(tenant.id, nowMicros);
+            limited |= quotaRefusal == null;
+            if (checkTimeouts(tenant, quotaRefusal, nowMicros) && quotaRefusal == null) {
+                overloadEndMicros = nowMicros + OVERLOAD_MICROS;
+            }
         }
-        waitingShares.removeIf(share -> share.waiters.isEmpty());
+        waitingTenants.removeIf(tenant -> !tenant.hasWaiters());
+        limit.endInterval(seconds, limited || isOverloaded(nowMicros));
+
         shareIntervalSeconds += seconds;
         if (shareIntervalSeconds >= SHARE_INTERVAL_SECONDS) {
-            for (Share share : shares.values()) {
-                share.reservation.endInterval(shareIntervalSeconds, share.isLimited(nowMicros));
-                share.reservation.updateRate(/* factor= */ 0, policy.reservedFactor(), Double.POSITIVE_INFINITY);
-            }
-            shares.values().removeIf(share -> !share.isLimited(nowMicros) && share.reservation.isUnused());
+            tenants.values().forEach(tenant -> updateShares(tenant.senders.values(), nowMicros));
+            updateShares(tenants.values(), nowMicros);
             shareIntervalSeconds = 0;
         }
     }
 
-    private void runWithSharedTokens(Share share, Attempt attempt) {
-        limit.takeTokens(getCost.applyAsInt(attempt.getRequest()));
-        share.reservation.takeTokenIfPresent();
-        runner.accept(attempt);
+    private Tenant obtainTenant(String id) {
+        Tenant tenant = tenants.get(id);
+        if (tenant == null) {
+            tenant = new Tenant(id);
+            tenants.put(id, tenant);
+        }
+        return tenant;
     }
 
-    private void runWithReservedToken(Share share, Attempt attempt) {
-        limit.takeTokenIfPresent();
-        share.reservation.takeTokens(1);
-        runner.accept(attempt);
+    private Sender obtainSender(Tenant tenant, ShareKey key) {
+        Sender sender = tenant.senders.get(key);
+        if (sender == null) {
+            sender = new Sender();
+            tenant.senders.put(key, sender);
+        }
+        return sender;
     }
 
-    private void refuseExpiredAttempts(Share share, long nowMicros) {
-        var kept = new ArrayDeque<Waiter>();
-        while (share.waiters.size() + kept.size() >= policy.minExpiringLength()
-                && !share.waiters.isEmpty()
-                && nowMicros - share.waiters.getFirst().arrivalMicros()
-                        >= (nowMicros < share.overloadEndMicros
-                                ? policy.overloadTimeoutMicros()
-                                : policy.timeoutMicros())) {
-            Waiter waiter = share.waiters.removeFirst();
-            if (canExpire(waiter.attempt().getRequest())) {
-                refuseAttempt(share, waiter.attempt(), nowMicros);
-            } else {
-                kept.addLast(waiter);
-                overloadEndMicros = nowMicros + OVERLOAD_MICROS;
+    /** Only a tenant and a sender that run lose their turn. */
+    private boolean tryRunNextAttempt(long nowMicros) {
+        for (Tenant tenant : waitingTenants) {
+            Sender sender = findRunnableSender(tenant, nowMicros);
+            if (sender != null) {
+                Attempt attempt = sender.attempts.removeNextAttempt();
+                endTurn(tenant.waitingSenders, sender);
+                endTurn(waitingTenants, tenant);
+                runAttempt(tenant, sender, attempt, nowMicros);
+                return true;
             }
         }
-        kept.reversed().forEach(share.waiters::addFirst);
+        return false;
     }
 
-    /** A hangup lowers the load. A signal has already happened, and its leg's later ones need it. */
-    private static boolean canExpire(ShardRequest request) {
-        return request.hasCommand() && request.getCommand().getType() != Command.Type.HANGUP;
+    private @Nullable Sender findRunnableSender(Tenant tenant, long nowMicros) {
+        boolean hasSharedToken = limit.hasToken(nowMicros) || tenant.hasReservedToken(nowMicros);
+        for (Sender sender : tenant.waitingSenders) {
+            if (hasSharedToken || sender.hasReservedToken(nowMicros)) {
+                return stage.checkQuota(tenant.id, nowMicros) == null ? sender : null;
+            }
+        }
+        return null;
     }
 
-    private void refuseAttempt(Share share, Attempt attempt, long nowMicros) {
-        refusalCount++;
-        overloadEndMicros = nowMicros + OVERLOAD_MICROS;
-        share.overloadEndMicros = overloadEndMicros;
-        attempt.sendFailure(policy.refusal());
+    private static <S extends Share> void endTurn(ArrayDeque<S> waitingShares, S share) {
+        waitingShares.removeFirstOccurrence(share);
+        if (share.hasWaiters()) {
+            waitingShares.addLast(share);
+        }
+    }
+
+    private void runAttempt(Tenant tenant, Sender sender, Attempt attempt, long nowMicros) {
+        limit.takeTokens(stage.getCost(attempt.getRequest()), nowMicros);
+        tenant.reservation.takeTokens(1, nowMicros);
+        sender.reservation.takeTokens(1, nowMicros);
+        stage.runAttempt(attempt, nowMicros);
+    }
+
+    private static boolean checkTimeouts(Tenant tenant, @Nullable Problem quotaRefusal, long nowMicros) {
+        boolean timedOut = false;
+        for (Sender sender : tenant.waitingSenders) {
+            if (sender.attempts.checkTimeouts(quotaRefusal, nowMicros)) {
+                timedOut = true;
+                sender.overloadEndMicros = nowMicros + OVERLOAD_MICROS;
+                tenant.overloadEndMicros = sender.overloadEndMicros;
+            }
+        }
+        tenant.waitingSenders.removeIf(sender -> !sender.hasWaiters());
+        return timedOut;
+    }
+
+    private void updateShares(Collection<? extends Share> shares, long nowMicros) {
+        for (Share share : shares) {
+            share.reservation.endInterval(shareIntervalSeconds, share.isLimited(nowMicros));
+            share.updateReservation(nowMicros);
+        }
+        shares.removeIf(share -> !share.isLimited(nowMicros) && share.reservation.isUnused());
     }
 }

@@ -1,17 +1,17 @@
 package io.callswitch.shard.admission;
 
 import io.callswitch.calls.Commands;
-import io.callswitch.protocol.ErrorCode;
 import io.callswitch.protocol.Problem;
 import io.callswitch.protocol.proto.Command;
 import io.callswitch.runtime.CycleEndTask;
 import io.callswitch.runtime.Scheduler;
+import io.callswitch.runtime.TokenBucket;
 import io.callswitch.shard.ShardSettings;
-import io.callswitch.shard.admission.AdmissionQueue.Order;
 import io.callswitch.shard.admission.AdmissionQueue.Policy;
 import io.callswitch.shard.routing.Attempt;
 import io.callswitch.shard.routing.ShardRequest;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Admits the attempts of one shard loop, by that loop's <i>queueing delay</i>: how much longer its commits take than their distance and their
@@ -22,8 +22,6 @@ import java.util.List;
 public final class LoopAdmission {
     static final Problem CALL_REFUSAL = Problem.createOverload(
             "The cluster is at its limit of new calls, and this application asks for more than its share.");
-    static final Problem ACTION_REFUSAL = Problem.createOverload(
-            "The cluster is overloaded, and this application sends more than its share of commands.");
 
     private static final long UPDATE_MICROS = 20_000;
     private static final long POLL_MICROS = 10_000;
@@ -51,46 +49,28 @@ public final class LoopAdmission {
     private static final double REFUSING_FLOOR_FACTOR = 1.2;
     private static final double CONFERENCE_FLOOR_FACTOR = 0.25;
 
-    /** Routers repeat a request after 500 ms. */
-    private static final long TIMEOUT_MICROS = 400_000;
-    /** Long enough to fill the gap between two rounds. */
-    private static final long OVERLOAD_TIMEOUT_MICROS = 25_000;
-    /** A router gives up after 5 s. */
-    private static final long CONFERENCE_TIMEOUT_MICROS = 4_000_000;
+    /** A longer wait of a sender's commands or signals shows a flood. */
+    private static final long MAX_ACTION_WAIT_MICROS = 100_000;
+
+    // The least credit of a shard's new owner. For 192 shards, these are 5 s of the peak of 25,000 events/s.
+    private static final int MIN_CALL_CREDIT = 32;
+    private static final int MIN_ACTION_CREDIT = 512;
+
+    private static final double MAX_CALL_RATE_BURST_SECONDS = 0.1;
     /** The state of about 20 legs. */
     private static final int MIN_PACED_BYTES = 8192;
 
-    private static final Policy CALL_POLICY = new Policy(
-            /* minRate= */ 20,
-            /* recentSeconds= */ 1,
-            /* reservedFactor= */ 0,
-            ShareKey::ofSender,
-            Order.NEWEST_FIRST,
-            /* minExpiringLength= */ 1,
-            TIMEOUT_MICROS,
-            OVERLOAD_TIMEOUT_MICROS,
-            CALL_REFUSAL);
     private static final Policy ACTION_POLICY = new Policy(
             /* minRate= */ 400,
             /* recentSeconds= */ 0.25,
-            /* reservedFactor= */ FLOOR_FACTOR,
             ShareKey::ofSender,
-            Order.OLDEST_FIRST,
-            /* minExpiringLength= */ 64,
-            TIMEOUT_MICROS,
-            OVERLOAD_TIMEOUT_MICROS,
-            ACTION_REFUSAL);
-    /** Counts bytes. It rises slowly, because most of their cost is at the gateways, whose reports take time. */
+            () -> new WaitingActions(MAX_ACTION_WAIT_MICROS));
+    /** Counts bytes. It rises slowly, because most of their cost is at the gateways, whose reports take time. One conference slows no sender. */
     private static final Policy CONFERENCE_POLICY = new Policy(
             /* minRate= */ 1_000_000,
             /* recentSeconds= */ 1,
-            /* reservedFactor= */ 0,
             ShareKey::ofTarget,
-            Order.OLDEST_FIRST,
-            /* minExpiringLength= */ 1,
-            CONFERENCE_TIMEOUT_MICROS,
-            CONFERENCE_TIMEOUT_MICROS,
-            new Problem(ErrorCode.OVERLOADED, "Too many parties wait to join or leave this conference."));
+            () -> new WaitingActions(Long.MAX_VALUE));
 
     private final Scheduler scheduler;
     private final NodeLoad node;
@@ -100,6 +80,8 @@ public final class LoopAdmission {
     private final List<AdmissionQueue> queues;
     private final Shards shards;
     private final CycleEndTask runTask;
+    private final WaitingCreations.Refusals callRefusals = new WaitingCreations.Refusals();
+    private final TokenBucket maxCallRateTokens = new TokenBucket(/* capacity= */ 1000, /* refillInterval= */ 1);
     private final ExcessDelay commitDelay = new ExcessDelay();
     private long latencySumMicros;
     private long latencyCount;
@@ -116,6 +98,9 @@ public final class LoopAdmission {
         /** Returns the loop's part of {@code max_new_calls_per_second}. */
         double getMaxCallRate();
 
+        /** Returns whether the creation {@code request} repeats one that its shard has run. */
+        boolean isRepeatedCreation(ShardRequest request);
+
         /** Returns how large the call that {@code request} addresses may be when the request has run. */
         int estimateTargetBytes(ShardRequest request);
     }
@@ -128,10 +113,15 @@ public final class LoopAdmission {
         updateMicros = scheduler.getMonotonicMicros();
         sampleMicros = updateMicros;
         int maxLength = 2 * settings.limits().queuedTaskCount();
-        calls = new AdmissionQueue(CALL_POLICY, maxLength, _ -> 1, shards::runAttempt, updateMicros);
-        actions = new AdmissionQueue(ACTION_POLICY, maxLength, _ -> 1, this::runAction, updateMicros);
-        conferences = new AdmissionQueue(
-                CONFERENCE_POLICY, maxLength, this::getCopiedBytes, shards::runAttempt, updateMicros);
+        var callPolicy = new Policy(
+                /* minRate= */ 20,
+                /* recentSeconds= */ 1,
+                ShareKey::ofSender,
+                () -> new WaitingCreations(callRefusals));
+        calls = new AdmissionQueue(callPolicy, maxLength, new CallStage());
+        actions = new AdmissionQueue(ACTION_POLICY, maxLength, new ActionStage());
+        actions.setReservedFactor(FLOOR_FACTOR);
+        conferences = new AdmissionQueue(CONFERENCE_POLICY, maxLength, new ConferenceStage());
         queues = List.of(actions, conferences, calls);
         runTask = new CycleEndTask(scheduler, this::runAttempts);
         node.addLoop(this);
@@ -146,11 +136,21 @@ public final class LoopAdmission {
         }
         long nowMicros = scheduler.getMonotonicMicros();
         updateLimits(nowMicros);
-        AdmissionQueue queue = request.hasCommand() && Commands.isCreation(request.getCommand()) ? calls : actions;
+        boolean isCreation = request.hasCommand() && Commands.isCreation(request.getCommand());
+        // The retry of a call that exists gets its outcome like any command.
+        AdmissionQueue queue =
+                isCreation && !(isLimitingCalls(nowMicros) && shards.isRepeatedCreation(request)) ? calls : actions;
         queue.submitAttempt(attempt, nowMicros);
         if (!queue.isEmpty()) {
             runTask.requestRun();
         }
+    }
+
+    /** Call it when the loop gains or loses a shard. */
+    public void changeShardCount(int previousCount, int count) {
+        long nowMicros = scheduler.getMonotonicMicros();
+        calls.getLimit().changeShardCount(previousCount, count, MIN_CALL_CREDIT, nowMicros);
+        actions.getLimit().changeShardCount(previousCount, count, MIN_ACTION_CREDIT, nowMicros);
     }
 
     /** Records that {@code eventCount} events were committed {@code latencyMicros} after their creation. */
@@ -169,14 +169,7 @@ public final class LoopAdmission {
         updateMicros = nowMicros;
         updateDelay(nowMicros, elapsedMicros);
         updateRates(nowMicros);
-        // A refusal lets later pipelined commands overtake, so a burst that only waits for its limit to rise gets none.
-        boolean congested = delayMicros > node.getOwnTargetMicros()
-                || node.getRelativeFeedDelay() > 1
-                || actions.isOverloaded(nowMicros);
-        double seconds = elapsedMicros / 1e6;
-        actions.endInterval(seconds, congested, nowMicros);
-        conferences.endInterval(seconds, /* mayRefuse= */ true, nowMicros);
-        calls.endInterval(seconds, /* mayRefuse= */ true, nowMicros);
+        queues.forEach(queue -> queue.endInterval(elapsedMicros / 1e6, nowMicros));
     }
 
     /** Any thread may call this, and the two counters' methods. */
@@ -185,11 +178,15 @@ public final class LoopAdmission {
     }
 
     long getCallRefusalCount() {
-        return calls.getRefusalCount();
+        return callRefusals.getCount() + calls.getOverflowCount();
     }
 
     long getActionRefusalCount() {
-        return actions.getRefusalCount() + conferences.getRefusalCount();
+        return actions.getOverflowCount() + conferences.getOverflowCount();
+    }
+
+    private boolean isLimitingCalls(long nowMicros) {
+        return !calls.isEmpty() || calls.isOverloaded(nowMicros);
     }
 
     private void updateRates(long nowMicros) {
@@ -199,11 +196,11 @@ public final class LoopAdmission {
         double actionDelay = Math.max(ownDelay, node.getRelativeFeedDelay());
         boolean flooded = actions.isOverloaded(nowMicros);
         if (flooded) {
-            updateRate(actions, actionDelay / FLOOD_TARGET, MAX_OVERLOAD_FACTOR, /* floorFactor= */ 1);
+            updateRate(actions, actionDelay / FLOOD_TARGET, MAX_OVERLOAD_FACTOR, /* floorFactor= */ 1, nowMicros);
         } else {
-            updateRate(actions, actionDelay / ACTION_TARGET, MAX_ACTION_FACTOR, FLOOR_FACTOR);
+            updateRate(actions, actionDelay / ACTION_TARGET, MAX_ACTION_FACTOR, FLOOR_FACTOR, nowMicros);
         }
-        updateRate(conferences, delay, MAX_OVERLOAD_FACTOR, CONFERENCE_FLOOR_FACTOR);
+        updateRate(conferences, delay, MAX_OVERLOAD_FACTOR, CONFERENCE_FLOOR_FACTOR, nowMicros);
 
         // A pause or a step in the load may delay calls for longer than a lasting overload, which delays them all.
         boolean refusing = calls.isOverloaded(nowMicros);
@@ -218,24 +215,15 @@ public final class LoopAdmission {
             floorFactor *= RateLimit.computeFactor(ownDelay / target, /* maxFactor= */ 1);
         }
         // Work on live calls comes first, so new calls get only their floor while it is limited.
-        calls.getLimit().updateRate(flooded ? 0 : factor, floorFactor, shards.getMaxCallRate());
+        calls.getLimit().updateRate(flooded ? 0 : factor, floorFactor, nowMicros);
+        calls.setReservedFactor(floorFactor);
+        double maxCallRate = shards.getMaxCallRate();
+        maxCallRateTokens.setRate(maxCallRate / 1e6, 1 + maxCallRate * MAX_CALL_RATE_BURST_SECONDS, nowMicros);
     }
 
-    private static void updateRate(AdmissionQueue queue, double relativeDelay, double maxFactor, double floorFactor) {
-        queue.getLimit()
-                .updateRate(RateLimit.computeFactor(relativeDelay, maxFactor), floorFactor, Double.POSITIVE_INFINITY);
-    }
-
-    /** A later command to the same target waits too, so that pipelined commands keep their order. */
-    private void runAction(Attempt attempt) {
-        if (getCopiedBytes(attempt.getRequest()) >= MIN_PACED_BYTES || conferences.hasWaiters(attempt.getRequest())) {
-            conferences.submitAttempt(attempt, scheduler.getMonotonicMicros());
-            if (!conferences.isEmpty()) {
-                runTask.requestRun();
-            }
-        } else {
-            shards.runAttempt(attempt);
-        }
+    private static void updateRate(
+            AdmissionQueue queue, double relativeDelay, double maxFactor, double floorFactor, long nowMicros) {
+        queue.getLimit().updateRate(RateLimit.computeFactor(relativeDelay, maxFactor), floorFactor, nowMicros);
     }
 
     /** The event of a join or split has the state of every leg, so filling a conference costs the square of its size. */
@@ -278,6 +266,47 @@ public final class LoopAdmission {
                 pollScheduled = false;
                 runTask.requestRun();
             });
+        }
+    }
+
+    private final class CallStage implements AdmissionQueue.Stage {
+        @Override
+        public void runAttempt(Attempt attempt, long nowMicros) {
+            maxCallRateTokens.takeTokens(1, nowMicros);
+            shards.runAttempt(attempt);
+        }
+
+        @Override
+        public @Nullable Problem checkQuota(String tenant, long nowMicros) {
+            return maxCallRateTokens.countTokens(nowMicros) < 1 ? CALL_REFUSAL : null;
+        }
+    }
+
+    private final class ActionStage implements AdmissionQueue.Stage {
+        /** A later command to a paced conference waits too, so that pipelined commands keep their order. */
+        @Override
+        public void runAttempt(Attempt attempt, long nowMicros) {
+            if (getCopiedBytes(attempt.getRequest()) >= MIN_PACED_BYTES
+                    || conferences.hasWaiters(attempt.getRequest())) {
+                conferences.submitAttempt(attempt, nowMicros);
+                if (!conferences.isEmpty()) {
+                    runTask.requestRun();
+                }
+            } else {
+                shards.runAttempt(attempt);
+            }
+        }
+    }
+
+    private final class ConferenceStage implements AdmissionQueue.Stage {
+        @Override
+        public void runAttempt(Attempt attempt, long nowMicros) {
+            shards.runAttempt(attempt);
+        }
+
+        @Override
+        public int getCost(ShardRequest request) {
+            return getCopiedBytes(request);
         }
     }
 }

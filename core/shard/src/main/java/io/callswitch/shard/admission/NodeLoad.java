@@ -27,10 +27,10 @@ public final class NodeLoad {
     /** Rounds get this long only while the threads would be nearly full with shorter ones. */
     private static final int SATURATED_ROUND_FACTOR = 4;
 
-    /** A new process is slow until it has compiled the code of its first traffic, and then catches up by itself. */
-    private static final double COLD_TARGET_FACTOR = 60;
-
+    // coldTargetFactor decays with both the events and the time since the first one, because a restart serves a backlog
+    // at full speed.
     private static final double COLD_EVENT_COUNT = 25_000;
+    private static final double COLD_MICROS = 2_500_000;
 
     /** An event's delay on its way to a gateway includes its owner's, so its target is a multiple of that one's. */
     private static final double DOWNSTREAM_TARGET = 3;
@@ -39,6 +39,7 @@ public final class NodeLoad {
     private final Replication replication;
     private final ClusterView cluster;
     private final long targetMicros;
+    private final int coldTargetFactor;
     private final DownstreamDelay downstream;
     private final EntryThrottle throttle = new EntryThrottle();
     private final List<LoopAdmission> loops = new ArrayList<>();
@@ -46,6 +47,7 @@ public final class NodeLoad {
     private long busyMicros;
     private final LongAdder eventCount = new LongAdder();
     private double utilization;
+    private volatile long trafficMicros;
     private volatile boolean idle;
     private volatile boolean saturated;
     private volatile long quorumRoundTripMicros;
@@ -56,6 +58,7 @@ public final class NodeLoad {
         this.replication = replication;
         this.cluster = cluster;
         targetMicros = Math.max(1, settings.overload().targetDelayMicros());
+        coldTargetFactor = settings.overload().coldTargetFactor();
         downstream = new DownstreamDelay(environment, replication, cluster);
         sampleMicros = scheduler.getMonotonicMicros();
         Metrics metrics = environment.metrics();
@@ -63,7 +66,6 @@ public final class NodeLoad {
                 "call_requests_shed",
                 "Requests that were refused because of overload.",
                 () -> countCallRefusals()
-                        + throttle.getCommandRefusalCount()
                         + loops.stream()
                                 .mapToLong(LoopAdmission::getActionRefusalCount)
                                 .sum());
@@ -98,6 +100,8 @@ public final class NodeLoad {
                 || (scheduler.getChildThreadCount() > 0
                         && scheduler.getRoundIntervalMicros() / SATURATED_ROUND_FACTOR
                                 >= Math.max(1, scheduler.getMinRoundIntervalMicros()));
+        long previousTrafficMicros = trafficMicros;
+        trafficMicros = previousTrafficMicros + (eventCount.sum() > 0 ? nowMicros - sampleMicros : 0);
         sampleMicros = nowMicros;
 
         Sites sites = cluster.getSites();
@@ -125,7 +129,8 @@ public final class NodeLoad {
 
     /** Returns {@code overload_delay}, or more while the process is cold. */
     private double getTargetMicros() {
-        return targetMicros * (1 + COLD_TARGET_FACTOR * StrictMath.exp(-eventCount.sum() / COLD_EVENT_COUNT));
+        double age = Math.min(eventCount.sum() / COLD_EVENT_COUNT, trafficMicros / COLD_MICROS);
+        return targetMicros * (1 + coldTargetFactor * StrictMath.exp(-age));
     }
 
     /** Returns the target for this node's own commits. */
@@ -156,7 +161,7 @@ public final class NodeLoad {
     }
 
     private long countCallRefusals() {
-        return throttle.getCallRefusalCount()
+        return throttle.getRefusalCount()
                 + loops.stream().mapToLong(LoopAdmission::getCallRefusalCount).sum();
     }
 }

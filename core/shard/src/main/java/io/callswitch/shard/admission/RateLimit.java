@@ -1,5 +1,7 @@
 package io.callswitch.shard.admission;
 
+import io.callswitch.runtime.TokenBucket;
+
 /**
  * A token bucket whose rate follows a delay. It has one rule, which always applies: the rate is the recently admitted one times a factor
  * that is 1 at the target delay, higher below it, and 0 from twice the target.
@@ -11,30 +13,32 @@ package io.callswitch.shard.admission;
 final class RateLimit {
     private static final double BASELINE_SECONDS = 10;
     private static final double BURST_SECONDS = 0.05;
-    /** The baseline may arrive in a burst of this length, as do the requests that waited for a new owner. */
+    /** The baseline may arrive in a burst of this length, as it does after a pause. */
     private static final double BASELINE_BURST_SECONDS = 0.5;
+
+    /** The requests for a shard may have waited this long for its new owner. */
+    private static final double CREDIT_SECONDS = 2;
+    /** After a restart of all nodes, the clients' retries arrive within this time. */
+    private static final long CREDIT_LIFETIME_MICROS = 8_000_000;
 
     private final double minRate;
     private final double recentSeconds;
+    private final TokenBucket tokens;
     private double recentRate;
     private double baselineRate;
     private double baselineAgeSeconds;
-    private double rate;
-    private double burstCount;
-    private double tokenCount;
-    private long refillMicros;
     private long admittedCount;
+    private double creditCount;
+    private long creditEndMicros = Long.MIN_VALUE;
 
     /**
      * @param minRate per second, is added to the recent and the baseline rate, so that the limit can rise from 0
      * @param recentSeconds the time constant of the recent rate, which must exceed the time from an admission to most of its work
      */
-    RateLimit(double minRate, double recentSeconds, long nowMicros) {
+    RateLimit(double minRate, double recentSeconds) {
         this.minRate = minRate;
         this.recentSeconds = recentSeconds;
-        this.refillMicros = nowMicros;
-        updateRate(/* factor= */ 1, /* floorFactor= */ 1, Double.POSITIVE_INFINITY);
-        this.tokenCount = burstCount;
+        this.tokens = new TokenBucket(1 + minRate * BASELINE_BURST_SECONDS, 1e6 / minRate);
     }
 
     /** {@code relativeDelay} is a delay as a multiple of its target. */
@@ -42,23 +46,32 @@ final class RateLimit {
         return relativeDelay < 1 ? Math.min(maxFactor, 1 / relativeDelay) : Math.max(0, 2 - relativeDelay);
     }
 
-    /** Adds the tokens of the time until {@code nowMicros}, and returns whether there is one. */
-    boolean refillTokens(long nowMicros) {
-        tokenCount = Math.min(burstCount, tokenCount + rate * (nowMicros - refillMicros) / 1e6);
-        refillMicros = nowMicros;
-        return tokenCount >= 1;
+    boolean hasToken(long nowMicros) {
+        return tokens.countTokens(nowMicros) >= 1 || hasCredit(nowMicros);
     }
 
-    /** May leave a debt. */
-    void takeTokens(int count) {
-        tokenCount -= count;
+    /** Counts an admission. One that another limit has allowed leaves no debt, which could grow without bound. */
+    void takeTokens(int count, long nowMicros) {
         admittedCount += count;
+        if (tokens.countTokens(nowMicros) >= 1) {
+            tokens.takeTokens(count, nowMicros);
+        } else {
+            creditCount = Math.max(0, creditCount - count);
+        }
     }
 
-    /** Counts an attempt that another limit has admitted. It leaves no debt, which could grow without bound. */
-    void takeTokenIfPresent() {
-        tokenCount -= Math.clamp(tokenCount, 0, 1);
-        admittedCount++;
+    /**
+     * Follows a change of the owned shards. The baseline is that of each shard, and a new shard brings a credit for the requests that have
+     * waited for its owner: at least {@code minCreditCount}, since a new process has no baseline.
+     */
+    void changeShardCount(int previousCount, int count, int minCreditCount, long nowMicros) {
+        double shardRate = previousCount == 0 ? 0 : baselineRate / previousCount;
+        baselineRate += shardRate * (count - previousCount);
+        double addedCount = (count - previousCount) * (minCreditCount + shardRate * CREDIT_SECONDS);
+        creditCount = Math.max(0, (hasCredit(nowMicros) ? creditCount : 0) + addedCount);
+        if (count > previousCount) {
+            creditEndMicros = nowMicros + CREDIT_LIFETIME_MICROS;
+        }
     }
 
     /** Makes the baseline start at 0, instead of at the mean since the first admission. */
@@ -85,12 +98,14 @@ final class RateLimit {
     /**
      * @param factor multiplies the recent rate; see {@link #computeFactor}
      * @param floorFactor multiplies the baseline
-     * @param maxRate per second, overrides both
      */
-    void updateRate(double factor, double floorFactor, double maxRate) {
-        double floorRate = Math.min(maxRate, (baselineRate + minRate) * floorFactor);
-        rate = Math.clamp((recentRate + minRate) * factor, floorRate, maxRate);
-        burstCount = 1
-                + Math.max(rate * BURST_SECONDS, Math.min(floorRate, baselineRate + minRate) * BASELINE_BURST_SECONDS);
+    void updateRate(double factor, double floorFactor, long nowMicros) {
+        double rate = Math.max((recentRate + minRate) * factor, (baselineRate + minRate) * floorFactor);
+        double baselineBurstCount = (baselineRate + minRate) * Math.min(1, floorFactor) * BASELINE_BURST_SECONDS;
+        tokens.setRate(rate / 1e6, 1 + Math.max(rate * BURST_SECONDS, baselineBurstCount), nowMicros);
+    }
+
+    private boolean hasCredit(long nowMicros) {
+        return creditCount >= 1 && nowMicros < creditEndMicros;
     }
 }

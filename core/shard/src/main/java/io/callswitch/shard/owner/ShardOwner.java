@@ -9,6 +9,7 @@ import io.callswitch.protocol.InstanceKey;
 import io.callswitch.protocol.proto.ProgressReport;
 import io.callswitch.protocol.proto.ReconciliationRequest;
 import io.callswitch.protocol.proto.ShardProgress;
+import io.callswitch.shard.legacy.LegacyWaitReporter;
 import io.callswitch.shard.loop.ShardLog;
 import io.callswitch.shard.owner.OwnerCounters.Name;
 import io.callswitch.shard.owner.budget.Quotas;
@@ -146,6 +147,10 @@ public final class ShardOwner {
                 : call.getSizeBytes() + ESTIMATED_LEG_BYTES * (tasks.getLength() + coordinator.getRunningJoinCount());
     }
 
+    public boolean isRepeatedCreation(ShardRequest request) {
+        return outcomes.hasCreation(request);
+    }
+
     public TrunkLegs getTrunkLegs() {
         return trunkLegs;
     }
@@ -163,7 +168,15 @@ public final class ShardOwner {
     }
 
     public void handleAttempt(Attempt attempt) {
-        tasks.submitTask(new RequestTask(attempt, requestHandler));
+        if (node.formats().canWriteFormat4() || !attempt.getRequest().hasCommand()) {
+            tasks.submitTask(new RequestTask(attempt, requestHandler));
+            return;
+        }
+        var reporter = new LegacyWaitReporter(attempt);
+        tasks.submitTask(new RequestTask(reporter, task -> {
+            reporter.recordRun(node.getMonotonicMicros());
+            handleRequest(task);
+        }));
     }
 
     public void handleJoinMessage(String senderId, JoinMessage message) {

@@ -11,6 +11,9 @@ public interface Attempt {
     /** Replies that the attempt had no effect, because this node does not serve the shard. */
     void sendRedirect();
 
+    /** Tells the origin that the attempt waits in a long queue. It is no reply. A trunk needs none, since its window is fixed. */
+    default void sendBackpressure() {}
+
     default void sendFailure(Problem failure) {
         sendReply(new Reply.Failed(failure));
     }

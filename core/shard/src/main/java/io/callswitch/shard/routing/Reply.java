@@ -4,10 +4,11 @@ import io.callswitch.protocol.Problem;
 import io.callswitch.protocol.proto.CommandResult;
 import io.callswitch.shard.proto.CallRead;
 
-/** The only reply to one attempt. */
+/** The only reply to one attempt, except that {@link Queued} may precede it. */
 public sealed interface Reply {
     Reply SIGNAL_SAVED = new SignalSaved();
     Reply INTERRUPTED = new Interrupted();
+    Reply QUEUED = new Queued();
     Reply SERVING = new Serving();
 
     /** A command has taken effect. */
@@ -37,6 +38,9 @@ public sealed interface Reply {
 
     /** The attempt was proposed, and the leadership ended before it was applied. */
     record Interrupted() implements Reply {}
+
+    /** The attempt waits behind a long queue of its sender. */
+    record Queued() implements Reply {}
 
     /** Answers a probe. */
     record Serving() implements Reply {}

@@ -102,6 +102,13 @@ public final class RequestChannel {
         RequestCodec.writeReply(output, reply);
     }
 
+    void sendBackpressure(String nodeId, long number, int shard) {
+        if (nodeId.equals(environment.nodeId())
+                || environment.network().getFormats().canWriteFormat4()) {
+            sendReply(nodeId, number, shard, Reply.QUEUED);
+        }
+    }
+
     String getLeaderHint(int shard) {
         return Objects.requireNonNullElse(replication.getLeaderId(shard), "");
     }

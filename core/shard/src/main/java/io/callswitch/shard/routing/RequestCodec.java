@@ -32,6 +32,9 @@ final class RequestCodec {
     /** Precedes the kind of a client's request whose tenant is not the default one. Only format 4 has such tenants. */
     private static final int TENANT = 10;
 
+    /** Sent only in format 4. */
+    private static final int QUEUED = 20;
+
     private RequestCodec() {}
 
     static void writeRequest(WireWriter output, ShardRequest request) {
@@ -106,6 +109,7 @@ final class RequestCodec {
             }
             case Reply.Redirect(String leaderId) -> writeContent(output, REDIRECT, ByteString.copyFromUtf8(leaderId));
             case Reply.Interrupted() -> writeContent(output, INTERRUPTED, ByteString.EMPTY);
+            case Reply.Queued() -> writeContent(output, QUEUED, ByteString.EMPTY);
             case Reply.Serving() -> writeContent(output, SERVING, ByteString.EMPTY);
         }
     }
@@ -123,6 +127,7 @@ final class RequestCodec {
             case FENCED -> new Reply.Fenced(input.readRawVarint());
             case REDIRECT -> new Reply.Redirect(content.toStringUtf8());
             case INTERRUPTED -> Reply.INTERRUPTED;
+            case QUEUED -> Reply.QUEUED;
             case SERVING -> Reply.SERVING;
             default -> throw new IllegalStateException("A reply has the unknown kind " + kind);
         };

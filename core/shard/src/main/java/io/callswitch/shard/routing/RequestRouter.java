@@ -31,6 +31,7 @@ public final class RequestRouter {
     private final RequestChannel channel;
     private final ShardSettings settings;
     private final ResendBudget resendBudget = new ResendBudget();
+    private final Backpressure backpressure = new Backpressure();
     private final Int2ObjectMap<Route> routes = new Int2ObjectLinkedOpenHashMap<>();
 
     /** By application key, which is 0 for the signals that trunks send on their own connections. */
@@ -85,6 +86,10 @@ public final class RequestRouter {
 
         metrics.registerGauge(
                 "call_request_pending_bytes", "The memory of unanswered requests.", pendingBytes::getUsedBytes);
+    }
+
+    public Backpressure getBackpressure() {
+        return backpressure;
     }
 
     /** Passes the final reply to {@code callback}: a failure, or the body that belongs to the request's action. */
@@ -174,6 +179,11 @@ public final class RequestRouter {
                 holdRequest(route, pending, senderId, leaderId);
             }
             case Reply.Interrupted _, Reply.Serving _ -> holdRequest(route, pending, senderId, "");
+            case Reply.Queued _ -> {
+                backpressure.countQueuedRequest(pending.applicationKey);
+                // A repeat would only lengthen that queue.
+                pending.resendAtMicros = scheduler.getMonotonicMicros() + settings.unknownTimeoutMicros() / 2;
+            }
             case Reply.Forward forward -> forwardSignal(route, pending, forward);
         }
     }

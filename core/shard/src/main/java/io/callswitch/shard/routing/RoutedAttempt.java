@@ -30,6 +30,11 @@ final class RoutedAttempt implements Attempt {
     }
 
     @Override
+    public void sendBackpressure() {
+        channel.sendBackpressure(originId, number, request.getShard());
+    }
+
+    @Override
     public void sendRedirect() {
         sendReply(new Reply.Redirect(channel.getLeaderHint(request.getShard())));
     }

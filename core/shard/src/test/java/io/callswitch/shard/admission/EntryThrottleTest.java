@@ -8,7 +8,7 @@ import io.callswitch.protocol.Result;
 import org.junit.jupiter.api.Test;
 
 class EntryThrottleTest {
-    private final EntryThrottle.Requests throttle = new EntryThrottle().getCalls();
+    private final EntryThrottle throttle = new EntryThrottle();
     private long nowMicros;
 
     @Test

@@ -42,13 +42,13 @@ record CallApi(
         boolean incoming = "incoming".equals(body.getValue("type").stringValue(""));
         principal.requireScope(incoming ? Scope.TRUNK : Scope.COMMANDS);
         long startMicros = getMonotonicMicros();
-        Problem refusal = throttle.getCalls().checkRequest(principal.application(), startMicros);
+        Problem refusal = throttle.checkRequest(principal.application(), startMicros);
         if (refusal != null) {
             return () -> reply.accept(new Result.Failure<>(refusal));
         }
         Command command = CommandJson.parseCreation(body, idempotencyKey, principal.toCommandSender());
-        Consumer<Result<CommandResult>> renderer =
-                createTimedRenderer(principal, throttle.getCalls(), command, startMicros, reply);
+        Consumer<Result<CommandResult>> renderer = createTimedRenderer(command, startMicros, reply)
+                .andThen(result -> throttle.recordResult(principal.application(), result, getMonotonicMicros()));
         ShardRequest request = ShardRequest.ofCreation(principal.application(), command);
         return () -> core.executeInline(() -> requests.submitCommand(request, renderer));
     }
@@ -61,15 +61,8 @@ record CallApi(
             Consumer<Result<Supplier<byte[]>>> reply) {
         principal.requireScope(Scope.COMMANDS);
         long startMicros = getMonotonicMicros();
-        Problem refusal = "hangup".equals(body.getValue("type").stringValue(""))
-                ? null
-                : throttle.getCommands().checkRequest(principal.application(), startMicros);
-        if (refusal != null) {
-            return () -> reply.accept(new Result.Failure<>(refusal));
-        }
         Command command = CommandJson.parseCommand(body, idempotencyKey, principal.toCommandSender());
-        Consumer<Result<CommandResult>> renderer =
-                createTimedRenderer(principal, throttle.getCommands(), command, startMicros, reply);
+        Consumer<Result<CommandResult>> renderer = createTimedRenderer(command, startMicros, reply);
         ShardRequest request = ShardRequest.ofCommand(principal.application(), callId, command);
         return () -> core.executeInline(() -> requests.submitCommand(request, renderer));
     }
@@ -93,15 +86,9 @@ record CallApi(
     }
 
     private Consumer<Result<CommandResult>> createTimedRenderer(
-            Principal principal,
-            EntryThrottle.Requests throttled,
-            Command command,
-            long startMicros,
-            Consumer<Result<Supplier<byte[]>>> reply) {
+            Command command, long startMicros, Consumer<Result<Supplier<byte[]>>> reply) {
         return result -> {
-            long nowMicros = getMonotonicMicros();
-            latencies.recordDuration(nowMicros - startMicros, 1);
-            throttled.recordResult(principal.application(), result, nowMicros);
+            latencies.recordDuration(getMonotonicMicros() - startMicros, 1);
             reply.accept(result.map(value -> () -> CommandJson.renderResult(command.getRequestId(), value)));
         };
     }

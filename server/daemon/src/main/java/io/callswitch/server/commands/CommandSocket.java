@@ -18,7 +18,9 @@ import io.callswitch.server.http.WebSocketFrames;
 import io.callswitch.transport.MessageBatch;
 import io.netty.buffer.ByteBuf;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.Queue;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -34,10 +36,9 @@ import tools.jackson.databind.node.StringNode;
 final class CommandSocket implements StreamListener {
     private static final Logger LOGGER = LoggerFactory.getLogger(CommandSocket.class);
 
-    /** Reading pauses at this many unanswered messages, and while the client does not read its replies. */
-    private static final int MAX_PENDING_MESSAGES = 16_384;
-
+    /** Reading pauses at this size of unanswered messages, while the window is full, and while the client does not read its replies. */
     private static final int MAX_PENDING_BYTES = 16 << 20;
+
     private static final int INITIAL_BUFFER_BYTES = 2048;
     private static final String NO_ID = "null";
 
@@ -48,6 +49,11 @@ final class CommandSocket implements StreamListener {
     private final Batches batches;
     private final CycleEndTask sendTask;
     private final StreamConnection connection;
+    private final CommandWindow window;
+    /** The rest of a read that exceeded the window. */
+    private final Queue<byte[]> heldMessages = new ArrayDeque<>(0);
+
+    private boolean resumeScheduled;
     private @Nullable ByteBuf replies;
     private @Nullable Problem lastProblem;
     private byte[] lastProblemJson = {};
@@ -61,6 +67,8 @@ final class CommandSocket implements StreamListener {
         this.batches = batches;
         this.principal = exchange.getPrincipal();
         this.scheduler = exchange.getScheduler();
+        this.window = new CommandWindow(
+                api.requests().getQueuedCount(principal.application()), scheduler.getMonotonicMicros());
         this.sendTask = new CycleEndTask(scheduler, this::sendReplies);
         this.connection = exchange.acceptWebSocket(this);
         connection.paceReads();
@@ -68,14 +76,10 @@ final class CommandSocket implements StreamListener {
 
     @Override
     public void onTextMessage(byte[] json) {
-        pendingMessageCount++;
-        pendingBytes += json.length;
-        var message = new PendingMessage(json);
-        try {
-            quotas.acquireRequest(principal);
-            batches.requests.addMessage(message::parseRequest);
-        } catch (ProblemException exception) {
-            message.refuseMessage(exception.getProblem());
+        if (heldMessages.isEmpty() && hasCapacity()) {
+            startMessage(json);
+        } else {
+            heldMessages.add(json);
         }
         if (!hasCapacity()) {
             updateReading();
@@ -85,6 +89,18 @@ final class CommandSocket implements StreamListener {
     @Override
     public void onWritable() {
         updateReading();
+    }
+
+    private void startMessage(byte[] json) {
+        pendingMessageCount++;
+        pendingBytes += json.length;
+        var message = new PendingMessage(json);
+        try {
+            quotas.acquireRequest(principal);
+            batches.requests.addMessage(message::parseRequest);
+        } catch (ProblemException exception) {
+            message.refuseMessage(exception.getProblem());
+        }
     }
 
     /** An overloaded node refuses most messages with the same problem. */
@@ -116,11 +132,23 @@ final class CommandSocket implements StreamListener {
     }
 
     private void updateReading() {
+        window.updateSize(pendingMessageCount, scheduler.getMonotonicMicros());
+        while (!heldMessages.isEmpty() && hasCapacity()) {
+            startMessage(heldMessages.remove());
+        }
         connection.setReading(connection.isWritable() && hasCapacity());
+        // The window grows even if no reply comes, as when it is full of commands to an offline shard.
+        if (!hasCapacity() && !resumeScheduled) {
+            resumeScheduled = true;
+            scheduler.schedule(CommandWindow.DECREASE_INTERVAL_MICROS, () -> {
+                resumeScheduled = false;
+                updateReading();
+            });
+        }
     }
 
     private boolean hasCapacity() {
-        return pendingMessageCount < MAX_PENDING_MESSAGES && pendingBytes < MAX_PENDING_BYTES;
+        return pendingMessageCount < window.getSize() && pendingBytes < MAX_PENDING_BYTES;
     }
 
     private static String formatId(JsonNode id) {

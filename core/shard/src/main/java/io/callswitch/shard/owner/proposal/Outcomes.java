@@ -77,6 +77,13 @@ public final class Outcomes {
         return false;
     }
 
+    /** Returns whether a creation with the id of {@code request} is stored or proposed. */
+    public boolean hasCreation(ShardRequest request) {
+        long idTimeMicros = RequestIds.parseTimeMicros(request.getCommand().getRequestId());
+        return proposer.getProposals().mayHaveOutcome(NewOutcome.CREATION_SCOPE, request.getKey())
+                || state.findCreation(request.getKey(), idTimeMicros) != null;
+    }
+
     /**
      * Returns false if the command's request id is new. Otherwise {@code task} is answered or deferred.
      *

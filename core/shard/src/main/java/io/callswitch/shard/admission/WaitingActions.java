@@ -1,0 +1,49 @@
+package io.callswitch.shard.admission;
+
+import io.callswitch.protocol.Problem;
+import io.callswitch.shard.routing.Attempt;
+import java.util.ArrayDeque;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Commands and signals for live calls. They run in arrival order and never time out: when a refusal reached its client, later commands
+ * to the same call could already be on their way, and would overtake its repeat. Backpressure on the sender bounds the queue instead.
+ */
+final class WaitingActions implements WaitingAttempts {
+    private final long maxDelayMicros;
+    private final ArrayDeque<Waiter> waiters = new ArrayDeque<>(0);
+
+    private record Waiter(Attempt attempt, long arrivalMicros) {}
+
+    /** After a wait of {@code maxDelayMicros}, each further attempt slows its sender. */
+    WaitingActions(long maxDelayMicros) {
+        this.maxDelayMicros = maxDelayMicros;
+    }
+
+    @Override
+    public int getLength() {
+        return waiters.size();
+    }
+
+    @Override
+    public void addAttempt(Attempt attempt, long nowMicros) {
+        if (isLate(nowMicros)) {
+            attempt.sendBackpressure();
+        }
+        waiters.addLast(new Waiter(attempt, nowMicros));
+    }
+
+    @Override
+    public Attempt removeNextAttempt() {
+        return waiters.removeFirst().attempt();
+    }
+
+    @Override
+    public boolean checkTimeouts(@Nullable Problem quotaRefusal, long nowMicros) {
+        return isLate(nowMicros);
+    }
+
+    private boolean isLate(long nowMicros) {
+        return !waiters.isEmpty() && nowMicros - waiters.getFirst().arrivalMicros() >= maxDelayMicros;
+    }
+}
