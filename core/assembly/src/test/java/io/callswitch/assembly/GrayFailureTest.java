@@ -92,6 +92,17 @@ class GrayFailureTest {
     }
 
     @Test
+    void noWorkReturnsToANodeWhileItsHostIsStarved() {
+        var machine = cluster.simulation.getMachine("gateway-2");
+        meter.measureStallMicros(() -> machine.setWorkerDelay(new DelayRange(200_000, 300_000)), 3 * SECOND);
+        meter.measureStallMicros(() -> machine.setWorkerDelay(new DelayRange(25_000, 35_000)), 25 * SECOND);
+        assertThat(cluster.readStatus().warnings()).singleElement().asString().startsWith("gateway-2 recently was");
+
+        meter.measureStallMicros(() -> machine.setWorkerDelay(new DelayRange(100, 200)), 10 * SECOND);
+        assertThat(cluster.readStatus().warnings()).isEmpty();
+    }
+
+    @Test
     void streamsLeaveGatewayIfOnlyItsLinkToTheConsumersIsSlow() {
         List<TestStream> slowStreams = new ArrayList<>();
         for (String gatewayId : cluster.gatewayIds) {

@@ -47,6 +47,7 @@ public final class HealthMonitor {
     private final BiConsumer<String, HealthProbe> probeSender;
     private final Map<String, Neighbor> neighbors = new LinkedHashMap<>();
     private final HealthTracker tracker = new HealthTracker();
+    private final HostDelay hostDelay = new HostDelay();
     private final OffsetLag deliveryLag = new OffsetLag();
     private final OffsetLag feedLag = new OffsetLag();
     private final Utilization coreUtilization = new Utilization();
@@ -211,6 +212,7 @@ public final class HealthMonitor {
                         activity.getFeedOffset() == 0 ? 0 : getMinNeighborOffset(),
                         activity.getFeedOffset(),
                         nowMicros));
+        hostDelay.addSample(Math.max(delays.peerMicros(), delays.diskMicros()));
         // A neighbor's report is a tick old, so only a decaying peak shows that it has shared a brief stall.
         peakDelayMicros = Math.max(delays.getOwnMicros(), peakDelayMicros * 9 / 10);
         hadStreams = getHealth() == Health.DEGRADED ? hadStreams : activity.getConsumerCount() > 0;
@@ -258,12 +260,17 @@ public final class HealthMonitor {
 
     private void judgeLocalNode(long delayMicros, int tickCount, long nowMicros) {
         Health previous = getHealth();
-        long baselineMicros = Baselines.estimateDelayMicros(
-                getMaxUtilization(),
-                delays.areMostlyOfStreams(),
-                neighbors.values().stream()
-                        .map(neighbor -> neighbor.isMeasured() ? neighbor.getLatestProbe() : Baselines.UNREACHABLE)
-                        .toList());
+        List<HealthProbe> probes = neighbors.values().stream()
+                .map(neighbor -> neighbor.isMeasured() ? neighbor.getLatestProbe() : Baselines.UNREACHABLE)
+                .toList();
+        boolean starved = hostDelay.isStarved(probes);
+        // Streams that wait on a starved host are better off on any other, however busy that is.
+        long baselineMicros = starved && delays.areMostlyOfStreams()
+                ? 0
+                : Baselines.estimateDelayMicros(getMaxUtilization(), delays.areMostlyOfStreams(), probes);
+        if (starved) {
+            tracker.onHostStarved(nowMicros);
+        }
         tracker.addSample(delayMicros, baselineMicros, tickCount, nowMicros);
         if (tracker.isStillSlowAfter(0)) {
             // The other delays of a saturated machine vary, and must not turn a lasting backlog into an evacuation.
@@ -291,6 +298,7 @@ public final class HealthMonitor {
         HealthProbe probe = HealthProbe.newBuilder()
                 .setSentMicros(nowMicros)
                 .setPeakDelayMicros(peakDelayMicros)
+                .setMeanDelayMicros(hostDelay.getMeanMicros())
                 .setUtilization((float) coreUtilization.getFraction())
                 .setMaxUtilization((float) getMaxUtilization())
                 .setAvoidsWork(getHealth() != Health.HEALTHY)

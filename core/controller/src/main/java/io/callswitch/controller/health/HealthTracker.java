@@ -18,6 +18,7 @@ final class HealthTracker {
     private static final long MIN_HOLD_MICROS = 15_000_000;
     private static final long MAX_HOLD_MICROS = 900_000_000;
     private static final int HOLD_FACTOR = 3;
+    private static final long STARVED_HOLD_MICROS = 5_000_000;
 
     private Health health = Health.HEALTHY;
 
@@ -27,6 +28,7 @@ final class HealthTracker {
     private int degradedTicks;
     private long holdMicros = MIN_HOLD_MICROS;
     private long holdEndMicros = Long.MIN_VALUE;
+    private long degradedMicros;
 
     /** {@code baselineMicros} is the delay of the node's alternatives. The sample covers {@code tickCount} ticks. */
     void addSample(long delayMicros, long baselineMicros, int tickCount, long nowMicros) {
@@ -48,10 +50,19 @@ final class HealthTracker {
         if (degraded) {
             health = Health.DEGRADED;
             degradedTicks += tickCount;
+            degradedMicros = nowMicros;
             holdEndMicros = nowMicros + holdMicros;
         } else {
             health = nowMicros < holdEndMicros ? Health.RECOVERING : Health.HEALTHY;
             degradedTicks = 0;
+        }
+    }
+
+    /** Extends a recovery, because the returning work would find the node as slow as before. */
+    void onHostStarved(long nowMicros) {
+        if (health == Health.RECOVERING) {
+            holdEndMicros = Math.max(
+                    holdEndMicros, Math.min(nowMicros + STARVED_HOLD_MICROS, degradedMicros + MAX_HOLD_MICROS));
         }
     }
 
