@@ -40,7 +40,7 @@ final class FeedObserver {
         // This one thread sees every event, so it parses only those that can start, move or end a call.
         var fields = new EventFields(event);
         if (fields.hasLifecycleType()) {
-            recordCallEvent(event, fields, transfer, receivedMicros);
+            recordCallEvent(fields, transfer, receivedMicros);
         }
         if (actionTag != ActionTagCodec.ABSENT) {
             otherCallsStalls.recordAction(event, actionTag, receivedMicros);
@@ -58,14 +58,14 @@ final class FeedObserver {
                 finishedMeasuredTransferCount);
     }
 
-    private void recordCallEvent(Event event, EventFields fields, boolean transfer, long receivedMicros) {
+    private void recordCallEvent(EventFields fields, boolean transfer, long receivedMicros) {
         String owner = fields.getOwner();
         String callId = fields.getCallId();
         EventType type = fields.getType();
         ownersByShard.put(CallIds.parseShard(callId), owner);
         otherCallsStalls.recordOwner(callId, owner, receivedMicros);
         if (type == EventType.CALL_JOINED || type == EventType.CALL_SPLIT) {
-            recordJoinOrSplit(event, owner, transfer, receivedMicros);
+            recordJoinOrSplit(fields, owner, transfer, receivedMicros);
         }
         liveCallCount += switch (type) {
             case CALL_CREATED -> 1;
@@ -75,11 +75,11 @@ final class FeedObserver {
         };
     }
 
-    private void recordJoinOrSplit(Event event, String owner, boolean transfer, long receivedMicros) {
-        List<Event.RelatedCall> sources = event.getSources();
-        otherCallsStalls.recordSuccessors(sources, event.getTargets(), receivedMicros);
+    private void recordJoinOrSplit(EventFields fields, String owner, boolean transfer, long receivedMicros) {
+        List<String> sourceIds = fields.listSourceIds();
+        otherCallsStalls.recordSuccessors(sourceIds, fields.listTargetIds(), receivedMicros);
         if (transfer) {
-            String otherCallId = sources.get(1).callId();
+            String otherCallId = sourceIds.get(1);
             crossNodeTransferCount += ownersByShard
                             .getOrDefault(CallIds.parseShard(otherCallId), owner)
                             .equals(owner)

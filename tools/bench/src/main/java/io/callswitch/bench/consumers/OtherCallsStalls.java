@@ -55,10 +55,10 @@ final class OtherCallsStalls {
     }
 
     /** Follows a join or split, because a successor's events wait for those of its sources. */
-    void recordSuccessors(List<Event.RelatedCall> sources, List<Event.RelatedCall> targets, long nowMicros) {
+    void recordSuccessors(List<String> sourceIds, List<String> targetIds, long nowMicros) {
         var successor = new Successor(nowMicros, new BitSet());
-        sources.forEach(source -> successor.sourceNodes.or(findInvolvedNodes(source.callId(), nowMicros)));
-        targets.forEach(target -> successorsByCallId.put(target.callId(), successor));
+        sourceIds.forEach(sourceId -> successor.sourceNodes.or(findInvolvedNodes(sourceId, nowMicros)));
+        targetIds.forEach(targetId -> successorsByCallId.put(targetId, successor));
         while (!successorsByCallId.isEmpty()
                 && successorsByCallId.firstEntry().getValue().createdMicros < nowMicros - INVOLVEMENT_MICROS) {
             successorsByCallId.pollFirstEntry();

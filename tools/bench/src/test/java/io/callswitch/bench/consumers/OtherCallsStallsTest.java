@@ -44,9 +44,13 @@ class OtherCallsStallsTest {
     @Test
     void excludesOwnersOfBothSourcesOfAJoin() {
         Event join = parseEvent("""
-                'call_id':'c2-2','owner':'b','type':'call.joined','data':{'targets':[{'call_id':'c2-2','leg_ids':[]}],
-                'sources':[{'call_id':'c2-1','last_sequence':1},{'call_id':'c1-1','last_sequence':1}]}""");
-        stalls.recordSuccessors(join.getSources(), join.getTargets(), 0);
+                'call_id':'c2-2','owner':'b','type':'call.joined','data':{
+                'sources':[{'call_id':'c2-1','last_sequence':1},{'call_id':'c1-1','last_sequence':1}],
+                'targets':[{'call_id':'c2-2','leg_ids':[]}]}""");
+        var fields = new EventFields(join);
+        assertThat(fields.listSourceIds()).containsExactly("c2-1", "c1-1");
+        assertThat(fields.listTargetIds()).containsExactly("c2-2");
+        stalls.recordSuccessors(fields.listSourceIds(), fields.listTargetIds(), 0);
         recordAction(1, "c2-2", "b", ActionTagCodec.NO_ENTRY_NODE, 700);
 
         assertThat(stalls.getStalls(1, 1).values()).containsExactly(0.0, 0.0, 700.0);
