@@ -144,6 +144,7 @@ CallSummary:
       properties:
         call_id: {$ref: '#/components/schemas/Name'}
         status: {type: string, enum: [active, ended, superseded]}
+        tenant: {type: string, description: Absent for the tenant `default`.}
         interaction_id: {$ref: '#/components/schemas/Name'}
         conference_id: {$ref: '#/components/schemas/Name'}
         caller: {$ref: '#/components/schemas/Name'}

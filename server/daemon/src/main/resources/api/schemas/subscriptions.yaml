@@ -69,6 +69,7 @@ Subscription:
       properties:
         name: {$ref: '#/components/schemas/Name'}
         application: {$ref: '#/components/schemas/Name'}
+        tenant: {type: string, description: 'Absent for the tenant `default`, and `*` if the subscription has the events of all.'}
         filter: {$ref: '#/components/schemas/Filter'}
         partitions: {type: integer, minimum: 1}
         order: {$ref: '#/components/schemas/Order'}

@@ -172,7 +172,8 @@ public final class Node {
                 feedReplica,
                 deliverySchedulers,
                 settings.delivery(),
-                replication::estimateClusterTimeMicros);
+                replication::estimateClusterTimeMicros,
+                controller::hasTenants);
         controller.addChangeListener(() -> created.setDraining(controller.isDraining()));
         created.startBalancer(environment, controller, controller::isRefusingStreams);
         var deliveryLag = new OffsetLag();

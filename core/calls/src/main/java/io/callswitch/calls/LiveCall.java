@@ -14,6 +14,10 @@ public record LiveCall(ByteString state, long epoch, String owner, long timeMicr
         return wrapState().parseMessage(CallState.parser());
     }
 
+    public boolean isVisibleTo(String senderTenant) {
+        return new WireCall(wrapState(), /* number= */ 0).isVisibleTo(senderTenant);
+    }
+
     public WireMessage wrapState() {
         return WireMessage.wrapContent(state, WireCall.LAST_FIELD);
     }

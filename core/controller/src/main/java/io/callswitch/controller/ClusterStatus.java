@@ -96,6 +96,23 @@ public record ClusterStatus(
                 publicWarnings);
     }
 
+    /** Returns the same status with no call and no consumer, for a tenant, to whom those counts would show the others' traffic. */
+    public ClusterStatus withoutLoad() {
+        return new ClusterStatus(
+                nodes.stream().map(NodeStatus::withoutLoad).toList(),
+                sites.stream().map(SiteStatus::withoutLoad).toList(),
+                List.of(),
+                shardCount,
+                offlineShardCount,
+                controllerLeaderId,
+                feedLeaderId,
+                feedOffset,
+                activeFormat,
+                stateVersion,
+                publicWarnings,
+                publicWarnings);
+    }
+
     private static Stream<String> describeUnfinishedDrains(Topology topology, Map<String, NodeReport> reports) {
         return reports.keySet().stream()
                 .filter(nodeId -> Topologies.isDrained(topology, nodeId))
@@ -183,7 +200,19 @@ public record ClusterStatus(
             int ownedShardCount,
             int replicaCount,
             int consumerCount,
-            long feedOffset) {}
+            long feedOffset) {
+        NodeStatus withoutLoad() {
+            return new NodeStatus(
+                    node,
+                    release,
+                    state,
+                    /* callCount= */ 0,
+                    ownedShardCount,
+                    replicaCount,
+                    /* consumerCount= */ 0,
+                    feedOffset);
+        }
+    }
 
     /** A member's condition. The public {@code status} is the constant's name in lower case. */
     public enum State {

@@ -44,6 +44,15 @@ public record SiteStatus(String name, State state, boolean votingOnly, List<Node
                 .toList();
     }
 
+    SiteStatus withoutLoad() {
+        return new SiteStatus(
+                name,
+                state,
+                votingOnly,
+                nodes.stream().map(NodeStatus::withoutLoad).toList(),
+                loss);
+    }
+
     Stream<String> listWarnings() {
         return Stream.concat(
                 state == State.DOWN

@@ -42,13 +42,15 @@ public final class Gateway {
      * Must be called on the core thread. Each of {@code schedulers} gets one {@link DeliveryLoop}.
      *
      * @param nodeClocks returns the time that the node with an id would put in an event now, on any thread
+     * @param hasTenants returns whether a tenant was ever configured, on any thread
      */
     public Gateway(
             Environment environment,
             Feed feed,
             List<? extends Scheduler> schedulers,
             DeliverySettings settings,
-            ToLongFunction<String> nodeClocks) {
+            ToLongFunction<String> nodeClocks,
+            BooleanSupplier hasTenants) {
         this.core = environment.scheduler();
         this.feed = feed;
         registry = new StreamRegistry(
@@ -59,7 +61,13 @@ public final class Gateway {
         var recentPages = new RecentPages(feed.getEndOffset(), settings.recentBytes());
         loops = schedulers.stream()
                 .map(scheduler -> new LoopContext(
-                        scheduler, new FeedClient(feed, core, scheduler), settings, limits, unmatchedRanges, metrics))
+                        scheduler,
+                        new FeedClient(feed, core, scheduler),
+                        settings,
+                        limits,
+                        unmatchedRanges,
+                        metrics,
+                        hasTenants))
                 .map(context -> new DeliveryLoop(context, registry, recentPages))
                 .toList();
         queries = new CallQueries(core, feed, settings, metrics);

@@ -16,6 +16,7 @@ import io.callswitch.feed.Subscription;
 import io.callswitch.feed.SubscriptionKey;
 import io.callswitch.feed.SubscriptionPage;
 import io.callswitch.feed.Subscriptions;
+import io.callswitch.feed.TenantFilters;
 import io.callswitch.feed.proto.ConnectionStatus;
 import io.callswitch.feed.proto.FeedSnapshot;
 import io.callswitch.feed.proto.Filter;
@@ -25,6 +26,7 @@ import io.callswitch.feed.subscription.SubscriptionTable;
 import io.callswitch.feed.subscription.SubscriptionViews;
 import io.callswitch.protocol.ErrorCode;
 import io.callswitch.protocol.Result;
+import io.callswitch.protocol.Tenants;
 import io.callswitch.protocol.proto.Event;
 import io.callswitch.runtime.Scheduler;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -190,7 +192,8 @@ final class InMemoryFeed implements Feed, Subscriptions {
                         entries.stream().limit(maxEvents).toList(),
                         entries.size() > maxEvents,
                         /* truncated= */ false,
-                        List.of())));
+                        List.of(),
+                        Tenants.DEFAULT)));
     }
 
     @Override
@@ -229,7 +232,7 @@ final class InMemoryFeed implements Feed, Subscriptions {
             int quota,
             Consumer<Result<Subscription>> callback) {
         var put = Operation.Put.newBuilder()
-                .setFilter(filter)
+                .setFilter(TenantFilters.restrictFilter(key.application(), filter))
                 .setPartitionCount(partitioning.count())
                 .setCallOrder(!partitioning.causal())
                 .setStartEarliest(startEarliest)
@@ -331,6 +334,7 @@ final class InMemoryFeed implements Feed, Subscriptions {
 
     @Override
     public void findOffsets(
+            String tenant,
             Map<String, Long> sequences,
             long afterOffset,
             Predicate<ByteString> eventFilter,

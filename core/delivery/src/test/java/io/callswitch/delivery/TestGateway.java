@@ -44,6 +44,8 @@ final class TestGateway {
     private final Map<String, Long> sequences = new HashMap<>();
     private int connectionCount;
 
+    volatile boolean hasTenants;
+
     TestGateway(long seed, DeliverySettings settings) {
         this(new Simulation(seed), "gateway-1", settings);
     }
@@ -59,7 +61,8 @@ final class TestGateway {
                 feed,
                 List.of(process.createScheduler(), process.createScheduler()),
                 settings,
-                _ -> environment.scheduler().getWallMicros());
+                _ -> environment.scheduler().getWallMicros(),
+                () -> hasTenants);
     }
 
     TestGateway() {

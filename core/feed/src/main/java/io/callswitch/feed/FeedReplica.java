@@ -221,13 +221,13 @@ public final class FeedReplica implements Feed {
     public void readJournal(String callId, long afterSequence, int maxEvents, Consumer<Result<JournalPage>> callback) {
         if (availability.admitRequest(callback)) {
             OffsetMap offsets = getOffsets();
-            boolean held = machine.getState().getSequencer().holdsCall(callId);
+            String heldTenant = machine.getState().getSequencer().findTenantOfHeldCall(callId);
             store.readJournal(callId, afterSequence, maxEvents, result -> {
-                if (held
+                if (heldTenant != null
                         && result instanceof Result.Failure<JournalPage>(var problem)
                         && problem.code() == ErrorCode.CALL_NOT_FOUND) {
-                    callback.accept(Result.of(
-                            new JournalPage(List.of(), /* hasMore= */ false, /* truncated= */ false, List.of())));
+                    callback.accept(Result.of(new JournalPage(
+                            List.of(), /* hasMore= */ false, /* truncated= */ false, List.of(), heldTenant)));
                 } else {
                     callback.accept(result.map(offsets::toPublicPage));
                 }

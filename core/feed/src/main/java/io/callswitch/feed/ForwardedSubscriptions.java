@@ -83,7 +83,7 @@ final class ForwardedSubscriptions implements Subscriptions {
                             + key.name().length()));
         } else if (checkFilterSize(filter, callback)) {
             var put = Operation.Put.newBuilder()
-                    .setFilter(filter)
+                    .setFilter(TenantFilters.restrictFilter(key.application(), filter))
                     .setPartitionCount(partitioning.count())
                     .setCallOrder(!partitioning.causal())
                     .setStartEarliest(startEarliest)
@@ -97,7 +97,11 @@ final class ForwardedSubscriptions implements Subscriptions {
     @Override
     public void change(SubscriptionKey key, Operation.Change change, Consumer<Result<Subscription>> callback) {
         if (requireFormat4("A change of a subscription", callback) && checkFilterSize(change.getFilter(), callback)) {
-            submit(createOperation(key).setChange(change.toBuilder().setMaxTableBytes(MAX_TABLE_BYTES)), callback);
+            Operation.Change.Builder restricted = change.toBuilder().setMaxTableBytes(MAX_TABLE_BYTES);
+            if (change.hasFilter()) {
+                restricted.setFilter(TenantFilters.restrictFilter(key.application(), change.getFilter()));
+            }
+            submit(createOperation(key).setChange(restricted), callback);
         }
     }
 
@@ -257,6 +261,7 @@ final class ForwardedSubscriptions implements Subscriptions {
 
     @Override
     public void findOffsets(
+            String tenant,
             Map<String, Long> sequences,
             long afterOffset,
             Predicate<ByteString> eventFilter,
@@ -264,7 +269,11 @@ final class ForwardedSubscriptions implements Subscriptions {
         OffsetMap offsetMap = state.get().getOffsets();
         store.findOffsets(
                 new OffsetSearch(
-                        sequences, offsetMap.toStored(afterOffset), eventFilter, 2 * settings.maxAckedOffsets()),
+                        tenant,
+                        sequences,
+                        offsetMap.toStored(afterOffset),
+                        eventFilter,
+                        2 * settings.maxAckedOffsets()),
                 result -> callback.accept(result.map(
                         offsets -> LongArrayList.toList(offsets.longStream().map(offsetMap::toPublic)))));
     }

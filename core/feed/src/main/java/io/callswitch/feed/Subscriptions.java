@@ -119,6 +119,7 @@ public interface Subscriptions {
      * @param eventFilter selects among the encoded events, on a worker
      */
     void findOffsets(
+            String tenant,
             Map<String, Long> sequences,
             long afterOffset,
             Predicate<ByteString> eventFilter,

@@ -6,6 +6,7 @@ import io.callswitch.feed.proto.FeedMessage;
 import io.callswitch.feed.proto.Filter;
 import io.callswitch.protocol.ErrorCode;
 import io.callswitch.protocol.Groups;
+import io.callswitch.protocol.Tenants;
 import io.callswitch.testkit.MessageInterceptor;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.List;
@@ -65,8 +66,8 @@ class BackfillTest {
                         cluster.<List<EventBatch>>awaitError(callback -> feed.readBatches(0, 1000, callback)),
                         cluster.<Long>awaitError(callback -> feed.findUnrelatedOffset(Set.of(oldCallId), 0, callback)),
                         cluster.<JournalPage>awaitError(callback -> feed.readJournal(oldCallId, 0, 10, callback)),
-                        cluster.<LongList>awaitError(callback ->
-                                feed.getSubscriptions().findOffsets(Map.of(oldCallId, 1L), 0, _ -> true, callback)),
+                        cluster.<LongList>awaitError(callback -> feed.getSubscriptions()
+                                .findOffsets(Tenants.DEFAULT, Map.of(oldCallId, 1L), 0, _ -> true, callback)),
                         cluster.<ExpiredTime>awaitError(feed::readExpiredTime)))
                 .containsOnly(ErrorCode.UNAVAILABLE);
     }

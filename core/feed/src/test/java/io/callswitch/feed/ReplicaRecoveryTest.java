@@ -7,6 +7,7 @@ import io.callswitch.feed.proto.Filter;
 import io.callswitch.feed.segment.SegmentLog;
 import io.callswitch.protocol.ErrorCode;
 import io.callswitch.protocol.Groups;
+import io.callswitch.protocol.Tenants;
 import io.callswitch.replication.ReplicationCluster;
 import io.callswitch.replication.StateMachine;
 import io.callswitch.testkit.MessageInterceptor;
@@ -29,7 +30,9 @@ class ReplicaRecoveryTest {
         JournalPage page = cluster.awaitValue(
                 callback -> cluster.getFeed(cluster.getLeaderId()).readJournal(callId, 0, 10, callback));
 
-        assertThat(page).isEqualTo(new JournalPage(List.of(), /* hasMore= */ false, /* truncated= */ false, List.of()));
+        assertThat(page)
+                .isEqualTo(new JournalPage(
+                        List.of(), /* hasMore= */ false, /* truncated= */ false, List.of(), Tenants.DEFAULT));
     }
 
     @Test

@@ -2,6 +2,7 @@ package io.callswitch.feed;
 
 import io.callswitch.feed.proto.Filter;
 import io.callswitch.protocol.Result;
+import io.callswitch.protocol.Tenants;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -47,13 +48,14 @@ record SubscriptionClient(FeedCluster cluster, String nodeId, SubscriptionKey ke
     }
 
     Consumer<Consumer<Result<Subscription>>> acknowledgeCall(long epoch, String callId, long sequence) {
-        return callback -> getSubscriptions().findOffsets(Map.of(callId, sequence), 0, _ -> true, result -> {
-            switch (result) {
-                case Result.Success<LongList>(var offsets) ->
-                    getSubscriptions().acknowledge(key, epoch, 0, 0, offsets, callback);
-                case Result.Failure<LongList>(var problem) -> callback.accept(new Result.Failure<>(problem));
-            }
-        });
+        return callback -> getSubscriptions()
+                .findOffsets(Tenants.DEFAULT, Map.of(callId, sequence), 0, _ -> true, result -> {
+                    switch (result) {
+                        case Result.Success<LongList>(var offsets) ->
+                            getSubscriptions().acknowledge(key, epoch, 0, 0, offsets, callback);
+                        case Result.Failure<LongList>(var problem) -> callback.accept(new Result.Failure<>(problem));
+                    }
+                });
     }
 
     /** Creates the subscription if it is missing, connects and returns the epoch. */

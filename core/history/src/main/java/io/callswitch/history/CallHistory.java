@@ -8,6 +8,7 @@ import io.callswitch.feed.FeedSettings;
 import io.callswitch.protocol.ErrorCode;
 import io.callswitch.protocol.Problem;
 import io.callswitch.protocol.Result;
+import io.callswitch.protocol.Tenants;
 import io.callswitch.runtime.ConcurrencyLimiter;
 import io.callswitch.runtime.Environment;
 import io.callswitch.runtime.Scheduler;
@@ -59,7 +60,8 @@ public final class CallHistory {
                                 .sum());
     }
 
-    public void findCalls(String application, CallQuery query, Consumer<Result<Lease<CallPage>>> callback) {
+    public void findCalls(String application, CallQuery requested, Consumer<Result<Lease<CallPage>>> callback) {
+        CallQuery query = requested.withTenant(Tenants.getTenant(application));
         pageQueue.submitQuery(
                 application,
                 query,

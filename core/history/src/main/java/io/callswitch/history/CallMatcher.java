@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.protobuf.ByteString;
 import io.callswitch.calls.Calls;
 import io.callswitch.feed.EventBatch;
+import io.callswitch.protocol.Tenants;
 import io.callswitch.protocol.proto.CallState;
 import io.callswitch.protocol.proto.Event;
 import io.callswitch.protocol.proto.EventType;
@@ -62,6 +63,7 @@ final class CallMatcher {
         Event event = Event.newBuilder()
                 .setCallId(call.getCallId())
                 .setInteractionId(call.getInteractionId())
+                .setTenant(call.getTenant())
                 .setQueue(call.getQueue())
                 .addAllAgentIds(Calls.getAgentIds(call))
                 .setCall(call.toBuilder().clearAttributes().clearPlaybacks())
@@ -96,6 +98,7 @@ final class CallMatcher {
     boolean matchesQuery() {
         long startMicros = summary.getStart().timeMicros();
         return !summary.getCallId().isEmpty()
+                && Tenants.canAccess(query.tenant(), summary.getTenant())
                 && missingValues.isEmpty()
                 && (!query.hasTimeRange()
                         || (startMicros != 0 && startMicros >= query.fromMicros() && startMicros < query.toMicros()));

@@ -1,5 +1,6 @@
 package io.callswitch.history;
 
+import io.callswitch.protocol.Tenants;
 import io.callswitch.protocol.proto.Bill;
 import io.callswitch.protocol.proto.CallState;
 import io.callswitch.protocol.proto.Event;
@@ -23,6 +24,7 @@ public final class CallSummary {
     private final Set<String> agentIds = new LinkedHashSet<>();
     private final Set<String> queues = new LinkedHashSet<>();
     private String callId = "";
+    private String tenant = Tenants.DEFAULT;
     private String interactionId = "";
     private String caller = "";
     private Start start = new Start(0, Event.Reason.REASON_UNSPECIFIED, "", "", "", List.of());
@@ -52,6 +54,10 @@ public final class CallSummary {
 
     public String getCallId() {
         return callId;
+    }
+
+    public String getTenant() {
+        return tenant;
     }
 
     public String getInteractionId() {
@@ -98,6 +104,7 @@ public final class CallSummary {
             return;
         }
         callId = event.getCallId();
+        tenant = event.getTenant();
         interactionId = event.getInteractionId();
         List<String> ownAgentIds = event.getType() == EventType.CALL_SPLIT
                 ? event.getSources(0).getAgentIdsList()

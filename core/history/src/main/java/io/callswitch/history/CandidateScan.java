@@ -5,6 +5,7 @@ import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -209,12 +210,13 @@ final class CandidateScan {
                     ? Math.min(maxOffset, firstRun.firstOffset - 1)
                     : match;
         });
-        query.values().forEach((field, value) -> {
+        Map<SearchField, String> values = query.getIndexedValues();
+        values.forEach((field, value) -> {
             long valueHash = field.hashValue(value);
             conditions.add(
                     new Condition(runs, (run, maxOffset) -> run.findCallWithValue(valueHash, maxOffset))::findMatch);
         });
-        if (query.values().isEmpty()) {
+        if (values.isEmpty()) {
             conditions.add(new Condition(runs, IndexRun::findCall)::findMatch);
         }
         return conditions;

@@ -83,7 +83,7 @@ final class EventScanner {
         }
     }
 
-    /** Visits each number, agent, queue and interaction that the event names for its own call. */
+    /** Visits each number, agent, queue, interaction and tenant that the event names for its own call. */
     void visitValues() {
         // A split also names the agent to whom it transfers, whom only a target has.
         boolean isSplit = typeNumber == EventType.CALL_SPLIT_VALUE;
@@ -101,6 +101,7 @@ final class EventScanner {
                     }
                 }
                 case Event.QUEUE_FIELD_NUMBER -> visitValue(SearchField.QUEUE, position);
+                case Event.TENANT_FIELD_NUMBER -> visitValue(SearchField.TENANT, position);
                 case Event.CALL_FIELD_NUMBER -> visitCall(position);
                 // The leg is the first field of both.
                 case Event.NEW_LEG_FIELD_NUMBER, Event.BILL_FIELD_NUMBER -> visitLeg(Wire.skipHeader(array, position));

@@ -3,6 +3,7 @@ package io.callswitch.history;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.callswitch.calls.json.ComparableNumber;
+import java.util.List;
 import java.util.function.Predicate;
 
 /** A value by which calls are found. The hash, which includes the constant's name, is part of the file format. */
@@ -10,7 +11,12 @@ public enum SearchField {
     NUMBER,
     AGENT_ID,
     QUEUE,
-    INTERACTION_ID;
+    INTERACTION_ID,
+    /** The default tenant has no value, so its search reads the other tenants' candidates too. */
+    TENANT;
+
+    /** The fields that a client may name. */
+    public static final List<SearchField> QUERY_FIELDS = List.of(NUMBER, AGENT_ID, QUEUE, INTERACTION_ID);
 
     private static final long HASH_MULTIPLIER = 0x9E3779B97F4A7C15L;
 

@@ -42,6 +42,11 @@ public interface ClusterView {
         return Map.of();
     }
 
+    /** Returns whether a tenant was ever configured. Any thread may call this. */
+    default boolean hasTenants() {
+        return !getTenants().isEmpty();
+    }
+
     /** Returns the members, lowest node id first. Empty until a node with an empty disk has caught up. */
     List<ClusterNode> getNodes();
 

@@ -19,6 +19,7 @@ import io.callswitch.server.admin.TicketRoutes;
 import io.callswitch.server.admin.TokenRoutes;
 import io.callswitch.server.auth.AccessControl;
 import io.callswitch.server.auth.ApplicationQuotas;
+import io.callswitch.server.auth.TenantSelector;
 import io.callswitch.server.auth.Tickets;
 import io.callswitch.server.auth.TokenAuthenticator;
 import io.callswitch.server.commands.CommandRoutes;
@@ -209,7 +210,8 @@ final class NodeServer implements AutoCloseable {
                         maxConnections,
                         config.quotas().maxConnections(),
                         config.quotas().maxRequestsPerSecond(),
-                        System::nanoTime));
+                        System::nanoTime),
+                new TenantSelector(() -> node.getController().getTenants().keySet()));
         var options = new HttpServer.Options(
                 credentials.getHttpIdentity(),
                 config.http().corsOrigins(),
@@ -237,7 +239,7 @@ final class NodeServer implements AutoCloseable {
             new BackupRoutes(node.createBackupSource(config.cluster().id())).register(router);
             new JournalRoutes(core, gateway.getQueries(), node.getCallRequests()).register(router);
         }
-        new ClusterRoutes(core, controller.getAdmin(), config.cluster().id()).register(router);
+        new ClusterRoutes(core, controller.getAdmin(), config.cluster().id(), controller::hasTenants).register(router);
         new SettingsRoutes(core, controller.getAdmin(), controller).register(router);
         new RecoveryRoutes(core, controller.getRecovery()).register(router);
         new TokenRoutes(core, controller.getAdmin(), controller.getTokens()).register(router);
@@ -255,7 +257,7 @@ final class NodeServer implements AutoCloseable {
                         () -> controller.getHealth(config.nodeId()) != Health.HEALTHY && !controller.isSlowInDelivery(),
                         () -> controller.getSites().getLocalSite())
                 .register(router);
-        new MetricsRoute(core, metrics, access.tokens(), config.dataDir()).register(router);
+        new MetricsRoute(core, metrics, access.tokens(), controller::hasTenants, config.dataDir()).register(router);
         ApiDocumentRoutes.register(router);
         return router;
     }

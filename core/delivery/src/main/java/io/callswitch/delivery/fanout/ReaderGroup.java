@@ -319,7 +319,11 @@ final class ReaderGroup {
 
     private boolean sendSelection(Selection selection, long nowMicros, WorkBudget budget) {
         return selection.sendPendingEvents(
-                encodedPages.isEmpty() || !selection.selectsAll() ? List.of() : encodedPages, nowMicros, budget);
+                encodedPages.isEmpty() || !selection.isUnfiltered() || !selection.hasAllEvents(encodedPages)
+                        ? List.of()
+                        : encodedPages,
+                nowMicros,
+                budget);
     }
 
     /** An unfiltered selection is due after every step, so that its events are those of {@link #encodedPages}. */
@@ -329,7 +333,7 @@ final class ReaderGroup {
             collectingSelections.clear();
         } else {
             collectingSelections.removeIf(
-                    selection -> (selection.getPendingBytes() >= minPendingBytes || selection.selectsAll())
+                    selection -> (selection.getPendingBytes() >= minPendingBytes || selection.isUnfiltered())
                             && dueSelections.add(selection));
         }
     }

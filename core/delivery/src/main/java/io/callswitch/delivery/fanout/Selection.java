@@ -5,6 +5,7 @@ import io.callswitch.delivery.page.EventPage;
 import io.callswitch.delivery.page.FeedEvent;
 import io.callswitch.delivery.page.PageEncoder;
 import io.callswitch.delivery.stream.StreamReader;
+import io.callswitch.protocol.Tenants;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -19,6 +20,8 @@ public final class Selection {
     /** Whether every candidate of the index is selected, so that matching reads no other object. */
     private final boolean decidedByIndex;
 
+    private final boolean unfiltered;
+
     private List<FeedEvent> pendingEvents = List.of();
     private long pendingBytes;
     private long lastAddedOffset;
@@ -28,6 +31,10 @@ public final class Selection {
         this.key = key;
         this.matcher = matcher;
         decidedByIndex = matcher.isDecidedByIndex() && key.partition().hasAllShards();
+        String tenant = matcher.getFilter().getTenant();
+        unfiltered = decidedByIndex
+                && matcher.matchesWholeTenant()
+                && (tenant.equals(Tenants.DEFAULT) || tenant.equals(Tenants.ALL));
     }
 
     /** Returns the offset through which every selected event was offered to the streams. */
@@ -41,15 +48,16 @@ public final class Selection {
         group.removeReader(this, reader);
     }
 
-    boolean selectsAll() {
-        return matcher.matchesAll() && key.partition().hasAllShards();
+    /** Returns whether the selection usually has every event of a page, and so needs no index. That of a named tenant has a small part. */
+    boolean isUnfiltered() {
+        return unfiltered;
     }
 
     /** Tests an event that the index has found. Any thread may call it while the loop waits. */
     boolean acceptsCandidate(FeedEvent event) {
         return decidedByIndex
                 || (key.partition().containsEvent(event)
-                        && (matcher.matchesAll() || matcher.matchesEvent(event.getKeys())));
+                        && (matcher.matchesWholeTenant() || matcher.matchesEvent(event.getKeys())));
     }
 
     /** Ignores a repeat of the last event. Returns whether {@code event} is the first pending one. */
@@ -65,6 +73,16 @@ public final class Selection {
         pendingEvents.add(event);
         pendingBytes += event.getEncodedSize();
         return first;
+    }
+
+    /** Returns whether the pending events are exactly those of the latest {@code pages}. Otherwise those pages have another tenant's events. */
+    boolean hasAllEvents(List<EventPage> pages) {
+        return !pendingEvents.isEmpty()
+                && pendingEvents.getFirst().getOffset() == pages.getFirst().getFirstOffset()
+                && pendingEvents.size()
+                        == pages.getLast().getLastOffset()
+                                + 1
+                                - pages.getFirst().getFirstOffset();
     }
 
     long getPendingBytes() {

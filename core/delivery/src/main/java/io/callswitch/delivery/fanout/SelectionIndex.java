@@ -46,7 +46,7 @@ final class SelectionIndex {
     }
 
     void addSelection(Selection selection) {
-        if (selection.selectsAll()) {
+        if (selection.isUnfiltered()) {
             unfiltered.add(selection);
         } else if (selection.matcher.followsLineage()) {
             lineageCount++;
@@ -59,7 +59,7 @@ final class SelectionIndex {
 
     void removeSelection(Selection selection) {
         selection.removeFromIndex.run();
-        if (selection.selectsAll()) {
+        if (selection.isUnfiltered()) {
             unfiltered.remove(selection);
         } else if (selection.matcher.followsLineage()) {
             lineageCount--;
@@ -150,12 +150,12 @@ final class SelectionIndex {
     /** Runs on any thread, while the loop waits. */
     private PageMatches matchPage(EventPage page, List<PageEncoder> encoders) {
         var matches = new PageMatches(new ArrayList<>(), new ArrayList<>());
-        if (!unfiltered.isEmpty()) {
-            List<FeedEvent> events = page.listEvents();
-            for (Selection selection : unfiltered) {
-                matches.selections().addAll(Collections.nCopies(events.size(), selection));
-                matches.events().addAll(events);
-            }
+        boolean selectsWholePage = true;
+        for (Selection selection : unfiltered) {
+            List<FeedEvent> events = page.listEventsOfTenant(selection.matcher);
+            selectsWholePage &= events.size() == page.getEventCount();
+            matches.selections().addAll(Collections.nCopies(events.size(), selection));
+            matches.events().addAll(events);
         }
         if (statelessCount > 0) {
             visitCandidates(page, statelessIndex, (selection, event) -> {
@@ -166,7 +166,9 @@ final class SelectionIndex {
             });
         }
         page.renderEvents(matches.events());
-        encoders.forEach(page::encodeOnce);
+        if (selectsWholePage) {
+            encoders.forEach(page::encodeOnce);
+        }
         return matches;
     }
 

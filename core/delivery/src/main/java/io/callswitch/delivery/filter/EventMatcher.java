@@ -4,8 +4,11 @@ import io.callswitch.calls.Calls;
 import io.callswitch.calls.json.EnumNames;
 import io.callswitch.feed.Descendants;
 import io.callswitch.feed.proto.Filter;
+import io.callswitch.protocol.Tenants;
 import io.callswitch.protocol.proto.CallState;
+import io.callswitch.protocol.proto.Event;
 import io.callswitch.protocol.proto.EventType;
+import io.callswitch.protocol.wire.WireMessage;
 import java.util.EnumSet;
 import java.util.HashSet;
 import java.util.List;
@@ -19,7 +22,8 @@ import java.util.stream.Stream;
  */
 public final class EventMatcher {
     private final Filter filter;
-    private final boolean empty;
+    private final String tenant;
+    private final boolean wholeTenant;
     private final boolean followsLineage;
     private final Set<EventType> types = EnumSet.noneOf(EventType.class);
     private final Set<String> agentIds;
@@ -41,7 +45,8 @@ public final class EventMatcher {
     /** {@code descendants} are the calls that {@code filter} follows at the offset where matching starts. */
     public EventMatcher(Filter filter, Descendants descendants) {
         this.filter = filter;
-        empty = Filters.isEmpty(filter);
+        tenant = filter.getTenant();
+        wholeTenant = Filters.matchesWholeTenant(filter);
         followsLineage = Filters.followsLineage(filter);
         for (String name : filter.getTypesList()) {
             types.add(Objects.requireNonNullElse(EnumNames.EVENT_TYPES.findConstant(name), EventType.UNRECOGNIZED));
@@ -67,8 +72,14 @@ public final class EventMatcher {
         return filter;
     }
 
-    public boolean matchesAll() {
-        return empty;
+    /** Returns whether every event for which {@link #matchesTenant} holds is a match. */
+    public boolean matchesWholeTenant() {
+        return wholeTenant;
+    }
+
+    /** Tests an encoded event, and decodes nothing. */
+    public boolean matchesTenant(WireMessage event) {
+        return event.matchesAscii(Event.TENANT_FIELD_NUMBER, tenant) || tenant.equals(Tenants.ALL);
     }
 
     public boolean followsLineage() {
@@ -77,7 +88,7 @@ public final class EventMatcher {
 
     /** Returns whether every candidate that a {@link FilterIndex} finds is a match. */
     public boolean isDecidedByIndex() {
-        return empty
+        return wholeTenant
                 || (!followsLineage
                         && Stream.of(types, agentIds, queues)
                                         .filter(values -> !values.isEmpty())
@@ -91,12 +102,12 @@ public final class EventMatcher {
 
     /** Returns false only if an event with this signature of the indexed field need be neither followed nor matched. */
     public boolean isCandidate(long eventSignature) {
-        return empty || signatures.mayShareValue(eventSignature);
+        return wholeTenant || signatures.mayShareValue(eventSignature);
     }
 
     /** Follows a join or split into its targets. Returns whether that added a call. */
     public boolean followEvent(FilterKeys event) {
-        if (!followsLineage) {
+        if (!followsLineage || !Tenants.canAccess(tenant, event.tenant())) {
             return false;
         }
         if (event.type() == EventType.CALL_ENDED) {
@@ -121,7 +132,10 @@ public final class EventMatcher {
     }
 
     public boolean matchesEvent(FilterKeys event) {
-        if (empty) {
+        if (!Tenants.canAccess(tenant, event.tenant())) {
+            return false;
+        }
+        if (wholeTenant) {
             return true;
         }
         if (!types.isEmpty() && !types.contains(event.type())) {
@@ -133,11 +147,12 @@ public final class EventMatcher {
     /** Matches a live call, to which {@code types} does not apply. */
     public boolean matchesCall(CallState call) {
         List<String> callAgentIds = agentIds.isEmpty() ? List.of() : Calls.getAgentIds(call);
-        return matchesValues(new FilterKeys.Call(
-                new FilterKeys.DecodedIds(call.getCallId(), call.getInteractionId()),
-                callAgentIds,
-                call.getQueue(),
-                ""));
+        return Tenants.canAccess(tenant, call.getTenant())
+                && matchesValues(new FilterKeys.Call(
+                        new FilterKeys.DecodedIds(call.getCallId(), call.getInteractionId()),
+                        callAgentIds,
+                        call.getQueue(),
+                        ""));
     }
 
     public boolean hasClosedCalls() {

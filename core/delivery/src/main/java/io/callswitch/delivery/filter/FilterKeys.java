@@ -15,7 +15,8 @@ import java.util.List;
  * @param targets the calls that a join or a split creates, or the call of the hangup that a correction replaces
  * @param estimated whether the event is a hangup that a correction may replace
  */
-public record FilterKeys(EventType type, Call call, List<Call> sources, List<Call> targets, boolean estimated) {
+public record FilterKeys(
+        String tenant, EventType type, Call call, List<Call> sources, List<Call> targets, boolean estimated) {
     /** The values of one call. {@code otherQueue} is usually empty; see {@code Event.other_queue}. */
     public record Call(CallIds ids, List<String> agentIds, String queue, String otherQueue) {
         String callId() {
@@ -52,6 +53,7 @@ public record FilterKeys(EventType type, Call call, List<Call> sources, List<Cal
     public static FilterKeys fromEvent(WireMessage event) {
         EventType type = WireEvent.readType(event);
         return new FilterKeys(
+                event.getString(Event.TENANT_FIELD_NUMBER),
                 type,
                 readCall(event, Event.CALL_ID_FIELD_NUMBER),
                 event.listElements(Event.SOURCES_FIELD_NUMBER, FilterKeys::readRelatedCall),

@@ -16,9 +16,9 @@ public final class Filters {
 
     private Filters() {}
 
-    /** Returns whether {@code filter} matches every event. */
-    public static boolean isEmpty(Filter filter) {
-        return filter.equals(Filter.getDefaultInstance());
+    /** Returns whether {@code filter} matches every event of its tenant. */
+    public static boolean matchesWholeTenant(Filter filter) {
+        return filter.getTypesCount() == 0 && countValues(filter) == 0;
     }
 
     /** Counts the values of the fields that take any text. */

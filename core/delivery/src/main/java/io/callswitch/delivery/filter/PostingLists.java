@@ -79,6 +79,13 @@ final class PostingLists<T> {
         }
     }
 
+    /** Returns the first value of a string field that is not repeated. */
+    @Nullable
+    T findFirstValue(WireMessage message, int field) {
+        Entry<T> entry = findEntry(message.getArray(), message.getContentOffset(field), message.getEndOffset(field));
+        return entry == null ? null : entry.firstValue;
+    }
+
     private @Nullable Entry<T> findEntry(byte[] bytes, int start, int end) {
         long firstWord = readWord(bytes, start, end);
         long secondWord = readWord(bytes, start + Long.BYTES, end);

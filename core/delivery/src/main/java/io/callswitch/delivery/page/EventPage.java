@@ -110,6 +110,13 @@ public final class EventPage {
         return list;
     }
 
+    /** Returns the events of the tenant of {@code matcher}, whatever its other conditions are. */
+    public List<FeedEvent> listEventsOfTenant(EventMatcher matcher) {
+        List<FeedEvent> list = listEvents();
+        list.removeIf(event -> !matcher.matchesTenant(event.getEncoded()));
+        return list;
+    }
+
     /** The result is valid until the next use of {@code fieldIndex}, which is a result of {@link #createFieldIndex}. */
     public WireMessage peekEvent(int index, int[] fieldIndex) {
         FeedEvent event = events.get(firstIndex + index);
@@ -147,7 +154,7 @@ public final class EventPage {
             Predicate<FeedEvent> receiver) {
         int index = (int) (afterOffset + 1 - getFirstOffset());
         int endIndex = (int) (Math.min(limitOffset, getLastOffset()) + 1 - getFirstOffset());
-        long[] signatures = matcher.matchesAll() ? null : getSignatures(matcher.getIndexedField());
+        long[] signatures = matcher.matchesWholeTenant() ? null : getSignatures(matcher.getIndexedField());
         for (; index < endIndex; index++) {
             if (signatures == null || matcher.isCandidate(signatures[index])) {
                 FeedEvent event = getEvent(index);
@@ -155,7 +162,9 @@ public final class EventPage {
                     matcher.followEvent(event.getKeys());
                 }
                 if (partition.containsEvent(event)
-                        && (signatures == null || matcher.matchesEvent(event.getKeys()))
+                        && (signatures == null
+                                ? matcher.matchesTenant(event.getEncoded())
+                                : matcher.matchesEvent(event.getKeys()))
                         && !receiver.test(event)) {
                     break;
                 }

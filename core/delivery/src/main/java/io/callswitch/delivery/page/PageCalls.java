@@ -2,6 +2,7 @@ package io.callswitch.delivery.page;
 
 import io.callswitch.calls.WireEvent;
 import io.callswitch.protocol.CallIds;
+import io.callswitch.protocol.Tenants;
 import io.callswitch.protocol.proto.Event;
 import io.callswitch.protocol.proto.EventType;
 import io.callswitch.protocol.proto.RelatedCall;
@@ -17,6 +18,7 @@ public final class PageCalls {
     private static final int SHARD_BITS = 12;
 
     private final long[] callKeys;
+    private boolean hasOnlyDefaultTenant = true;
     private final Int2ObjectMap<Succession> successions = new Int2ObjectOpenHashMap<>();
 
     /** The calls that a join, a split or a call's end closes, and those that it creates. */
@@ -28,6 +30,7 @@ public final class PageCalls {
         for (int index = 0; index < callKeys.length; index++) {
             WireMessage event = page.peekEvent(index, fieldIndex);
             callKeys[index] = parseKey(event.getString(Event.CALL_ID_FIELD_NUMBER));
+            hasOnlyDefaultTenant &= !event.hasField(Event.TENANT_FIELD_NUMBER);
             if (event.hasField(Event.SOURCES_FIELD_NUMBER)) {
                 successions.put(
                         index,
@@ -49,6 +52,11 @@ public final class PageCalls {
         return callKeys.longStream()
                 .mapToObj(callKey -> CallIds.formatCallId(getShard(callKey), callKey >>> SHARD_BITS))
                 .toList();
+    }
+
+    /** Returns true only if {@code tenant} may access every event. */
+    public boolean isVisibleTo(String tenant) {
+        return tenant.equals(Tenants.ALL) || (hasOnlyDefaultTenant && tenant.equals(Tenants.DEFAULT));
     }
 
     public long getCallKey(int index) {

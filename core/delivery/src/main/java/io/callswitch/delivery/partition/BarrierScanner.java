@@ -9,6 +9,7 @@ import io.callswitch.delivery.page.PageCalls;
 import io.callswitch.feed.Subscription;
 import io.callswitch.protocol.ErrorCode;
 import io.callswitch.protocol.Problem;
+import io.callswitch.protocol.Tenants;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.LinkedHashSet;
@@ -95,11 +96,15 @@ final class BarrierScanner implements PageScanner {
     /** Scans a page of a fan-out before it is sent, unless the scanner is behind. {@code successions} are the page's result in {@code joins}. */
     void scanLivePage(EventPage page, LiveJoins joins, List<LiveJoins.Succession> successions) {
         while (!reading && !barriers.isFull() && page.containsOffset(position + 1)) {
-            usesLiveJoins |= Objects.requireNonNull(matcher).matchesAll()
+            usesLiveJoins |= Objects.requireNonNull(matcher).matchesWholeTenant()
                     && subscription.ackedOffset() >= joins.getStartOffset()
                     && position + 1 == page.getFirstOffset();
             if (usesLiveJoins) {
-                successions.forEach(barriers::addLiveSuccession);
+                for (LiveJoins.Succession succession : successions) {
+                    if (Tenants.canAccess(subscription.filter().getTenant(), succession.tenant())) {
+                        barriers.addLiveSuccession(succession);
+                    }
+                }
                 position = page.getLastOffset();
             } else {
                 readPage(page);
@@ -180,8 +185,8 @@ final class BarrierScanner implements PageScanner {
     private LongList scanMatches(EventPage page, long lastOffset) {
         EventMatcher filter = Objects.requireNonNull(matcher);
         LongList matches = new LongArrayList();
-        if (filter.matchesAll()) {
-
+        if (filter.matchesWholeTenant()
+                && page.getCalls().isVisibleTo(filter.getFilter().getTenant())) {
             while (position < lastOffset) {
                 matches.add(++position);
             }

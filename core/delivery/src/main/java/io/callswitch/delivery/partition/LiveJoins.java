@@ -10,7 +10,7 @@ import java.util.List;
 
 /**
  * Finds the last offset of each source of a loop's live joins and splits. With no filter {@link Barriers} needs no other event, so all unfiltered
- * causal subscriptions share this work, and their own cost follows joins instead of events.
+ * causal subscriptions, of any tenant, share this work, and their own cost follows joins instead of events.
  */
 final class LiveJoins {
     private final Long2LongMap lastOffsetsByCall = new Long2LongOpenHashMap();
@@ -18,7 +18,7 @@ final class LiveJoins {
     private long endOffset;
 
     /** The join or split at {@code offset}. A source with no event after the start offset has the last offset 0. */
-    record Succession(long offset, PageCalls.Succession calls, Long2LongMap lastOffsetsBySource) {}
+    record Succession(long offset, String tenant, PageCalls.Succession calls, Long2LongMap lastOffsetsBySource) {}
 
     LiveJoins(long startOffset) {
         this.startOffset = startOffset;
@@ -47,7 +47,8 @@ final class LiveJoins {
                     lastOffsetsBySource.put(sourceKey, lastOffsetsByCall.remove(sourceKey));
                 }
                 if (!succession.targetKeys().isEmpty()) {
-                    successions.add(new Succession(endOffset, succession, lastOffsetsBySource));
+                    successions.add(new Succession(
+                            endOffset, page.getEvent(index).getKeys().tenant(), succession, lastOffsetsBySource));
                 }
             }
         }

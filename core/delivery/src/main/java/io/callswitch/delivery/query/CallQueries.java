@@ -12,8 +12,10 @@ import io.callswitch.feed.Feed;
 import io.callswitch.feed.JournalPage;
 import io.callswitch.feed.LiveCallsSnapshot;
 import io.callswitch.feed.SubscriptionPage;
+import io.callswitch.feed.TenantFilters;
 import io.callswitch.feed.proto.Filter;
 import io.callswitch.protocol.Result;
+import io.callswitch.protocol.Tenants;
 import io.callswitch.protocol.proto.CallState;
 import io.callswitch.protocol.wire.WireMessage;
 import io.callswitch.runtime.Scheduler;
@@ -78,10 +80,11 @@ public final class CallQueries {
 
     public void readSnapshot(
             String application,
-            Filter filter,
+            Filter requestedFilter,
             CallSearch search,
             long maxCalls,
             Consumer<Result<Lease<Snapshot>>> callback) {
+        Filter filter = TenantFilters.restrictFilter(application, requestedFilter);
         boolean ofOneAgent = filter.getAgentIdsCount() == 1;
         QueryQueue<Snapshot> queue = ofOneAgent ? agentSnapshotQueue : snapshotQueue;
         Worker worker = ofOneAgent ? agentSnapshotWorker : snapshotWorker;
@@ -110,7 +113,12 @@ public final class CallQueries {
                         callId,
                         afterSequence,
                         maxEvents,
-                        stored -> journalWorker.submit(() -> stored.map(CallQueries::renderJournal), onRead)),
+                        stored -> journalWorker.submit(
+                                () -> stored instanceof Result.Success<JournalPage>(JournalPage page)
+                                                && !Tenants.canAccess(Tenants.getTenant(application), page.tenant())
+                                        ? new Result.Failure<Journal>(JournalPage.createNotFound(callId))
+                                        : stored.map(CallQueries::renderJournal),
+                                onRead)),
                 callback);
     }
 
@@ -139,11 +147,14 @@ public final class CallQueries {
     }
 
     private static List<LiveCall> filterCalls(LiveCallsSnapshot snapshot, Filter filter, CallSearch search) {
-        if (Filters.isEmpty(filter) && search.matchesAll()) {
-            return snapshot.calls();
+        List<LiveCall> calls = snapshot.calls().stream()
+                .filter(call -> call.isVisibleTo(filter.getTenant()))
+                .toList();
+        if (Filters.matchesWholeTenant(filter) && search.matchesAll()) {
+            return calls;
         }
         var matcher = new EventMatcher(filter, snapshot.descendants());
-        return snapshot.calls().stream()
+        return calls.stream()
                 .filter(candidate -> {
                     CallState call = candidate.decodeState();
                     return matcher.matchesCall(call) && search.matchesCall(call);

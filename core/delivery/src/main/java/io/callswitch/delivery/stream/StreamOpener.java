@@ -2,7 +2,6 @@ package io.callswitch.delivery.stream;
 
 import io.callswitch.delivery.DeliveryLoop;
 import io.callswitch.delivery.FeedClient;
-import io.callswitch.delivery.filter.Filters;
 import io.callswitch.delivery.partition.Partition;
 import io.callswitch.delivery.stream.StreamConnector.Bounds;
 import io.callswitch.delivery.stream.StreamConnector.SubscriptionView;
@@ -137,8 +136,7 @@ public final class StreamOpener {
     /** Lets the stream's first acknowledgment extend the subscription's count of unmatched events. The stream does not wait for this. */
     private void scanSkippedEvents(Subscription subscription, long startOffset) {
         long cursor = subscription.ackedOffset();
-        if (!(Filters.isEmpty(subscription.filter())
-                        && Partition.of(subscription).hasAllShards())
+        if (!loop.getContext().matchesEveryOffset(subscription.filter(), Partition.of(subscription))
                 && loop.getContext()
                         .unmatchedRanges()
                         .tryStartScan(startOffset - cursor, loop.getScheduler().getMonotonicMicros())) {

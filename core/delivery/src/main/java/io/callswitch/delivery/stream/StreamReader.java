@@ -219,7 +219,7 @@ public final class StreamReader {
     }
 
     boolean sendsAllEvents() {
-        return matcher.matchesAll() && getPartition().hasAllShards();
+        return loop.getContext().matchesEveryOffset(matcher.getFilter(), getPartition());
     }
 
     void setAckedOffsets(AckedOffsets acked) {

@@ -2,6 +2,7 @@ package io.callswitch.delivery.stream;
 
 import io.callswitch.feed.ConsumerIdentity;
 import io.callswitch.feed.SubscriptionKey;
+import io.callswitch.feed.TenantFilters;
 import io.callswitch.feed.proto.Filter;
 import java.util.OptionalLong;
 
@@ -34,6 +35,10 @@ public record StreamRequest(Source source, OptionalLong afterOffset, long heartb
      * @param startEarliest whether a request with no offset starts at the oldest retained event instead of the end
      */
     public record Ephemeral(String application, Filter filter, boolean startEarliest) implements Source {
+        public Ephemeral {
+            filter = TenantFilters.restrictFilter(application, filter);
+        }
+
         public Ephemeral(Filter filter) {
             this("", filter, /* startEarliest= */ false);
         }

@@ -151,8 +151,8 @@ public final class Acknowledger {
     private void startSave(RequestQueue queue) {
         long epoch = queue.requests.getFirst().acknowledgment().consumerEpoch();
         List<Request> batch = new ArrayList<>();
-        var saver = new AcknowledgmentSaver(
-                context.feedClient(), fanOut, queue.key, epoch, result -> finishSave(queue, batch, result));
+        var saver =
+                new AcknowledgmentSaver(context, fanOut, queue.key, epoch, result -> finishSave(queue, batch, result));
         while (batch.size() < queue.maxBatchSize
                 && !queue.requests.isEmpty()
                 && queue.requests.getFirst().acknowledgment().consumerEpoch() == epoch) {

@@ -3,10 +3,10 @@ package io.callswitch.delivery.subscription;
 import com.google.protobuf.ByteString;
 import io.callswitch.calls.json.EventJson;
 import io.callswitch.delivery.FeedClient;
+import io.callswitch.delivery.LoopContext;
 import io.callswitch.delivery.fanout.FanOut;
 import io.callswitch.delivery.filter.EventMatcher;
 import io.callswitch.delivery.filter.FilterKeys;
-import io.callswitch.delivery.filter.Filters;
 import io.callswitch.delivery.partition.Partition;
 import io.callswitch.delivery.stream.StreamRefusals;
 import io.callswitch.feed.Feed;
@@ -28,6 +28,7 @@ import java.util.function.Predicate;
 
 /** Saves acknowledgments as one operation, and moves a cursor over the filtered-out offsets between acknowledged ones. */
 final class AcknowledgmentSaver {
+    private final LoopContext context;
     private final FeedClient feedClient;
     private final FanOut fanOut;
     private final SubscriptionKey key;
@@ -47,12 +48,13 @@ final class AcknowledgmentSaver {
     private boolean sentByConsumer;
 
     AcknowledgmentSaver(
-            FeedClient feedClient,
+            LoopContext context,
             FanOut fanOut,
             SubscriptionKey key,
             long consumerEpoch,
             Consumer<Result<Subscription>> callback) {
-        this.feedClient = feedClient;
+        this.context = context;
+        this.feedClient = context.feedClient();
         this.fanOut = fanOut;
         this.key = key;
         this.consumerEpoch = consumerEpoch;
@@ -149,13 +151,18 @@ final class AcknowledgmentSaver {
                 .clearCallIds()
                 .clearInteractionIds()
                 .build());
-        Predicate<ByteString> eventFilter = event -> matcher.matchesAll()
+        Predicate<ByteString> eventFilter = event -> matcher.matchesWholeTenant()
                 || matcher.matchesEvent(
                         FilterKeys.fromEvent(WireMessage.wrapContent(event, EventJson.MAX_FIELD_NUMBER)));
         feedClient.<LongList>searchStore(
                 key.application(),
                 (feed, onFound) -> feed.getSubscriptions()
-                        .findOffsets(sequencesByCall, current.ackedOffset(), eventFilter, onFound),
+                        .findOffsets(
+                                current.filter().getTenant(),
+                                sequencesByCall,
+                                current.ackedOffset(),
+                                eventFilter,
+                                onFound),
                 onSuccess,
                 this::reportFailure);
     }
@@ -194,7 +201,7 @@ final class AcknowledgmentSaver {
         long limitOffset = !sentByConsumer && subscription.pendingChange() != null
                 ? endOffset
                 : Math.min(acked.getHighestOffset(), endOffset);
-        if (limitOffset <= acked.cursor() || (Filters.isEmpty(filter) && partition.hasAllShards())) {
+        if (limitOffset <= acked.cursor() || context.matchesEveryOffset(filter, partition)) {
             onFound.accept(acked.cursor());
             return;
         }

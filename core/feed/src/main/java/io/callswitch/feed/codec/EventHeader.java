@@ -140,6 +140,10 @@ public final class EventHeader {
                 .getString(Event.SOURCE_CALL_ID_FIELD_NUMBER);
     }
 
+    public String readTenant() {
+        return new WireMessage(array, start, end, Event.TENANT_FIELD_NUMBER).getString(Event.TENANT_FIELD_NUMBER);
+    }
+
     public boolean isHangup() {
         return typeNumber == EventType.LEG_HANGUP_VALUE;
     }

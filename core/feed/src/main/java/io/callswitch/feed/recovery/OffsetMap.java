@@ -106,7 +106,7 @@ public record OffsetMap(OffsetHistory history) {
         List<JournalPage.Entry> entries = page.entries().stream()
                 .map(entry -> new JournalPage.Entry(toPublic(entry.offset()), entry.event()))
                 .toList();
-        return new JournalPage(entries, page.hasMore(), page.truncated(), page.successors());
+        return new JournalPage(entries, page.hasMore(), page.truncated(), page.successors(), page.tenant());
     }
 
     public LiveCallsSnapshot toPublicSnapshot(LiveCallsSnapshot snapshot) {

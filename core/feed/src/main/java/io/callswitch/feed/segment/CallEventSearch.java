@@ -4,7 +4,6 @@ import io.callswitch.feed.EventBatch;
 import io.callswitch.feed.JournalPage;
 import io.callswitch.feed.codec.EventHeader;
 import io.callswitch.feed.codec.WireRelatedCall;
-import io.callswitch.protocol.ErrorCode;
 import io.callswitch.protocol.ProblemException;
 import io.callswitch.runtime.Messages;
 import it.unimi.dsi.fastutil.ints.IntSortedSet;
@@ -59,7 +58,7 @@ public final class CallEventSearch {
         List<JournalPage.Entry> entries = new ArrayList<>();
         byte[] encodedCallId = callId.getBytes(StandardCharsets.UTF_8);
         List<String> successors = List.of();
-        boolean found = false;
+        String tenant = null;
         long byteCount = 0;
         long lastSequence = afterSequence;
         long lastEntrySequence = afterSequence;
@@ -69,7 +68,7 @@ public final class CallEventSearch {
                 EventHeader header = block.readHeader(index);
                 for (WireRelatedCall source : header.readSources()) {
                     if (source.getCallId().equals(callId)) {
-                        found = true;
+                        tenant = header.readTenant();
                         lastSequence = Math.max(lastSequence, source.getLastSequence());
                         successors = header.readTargets().stream()
                                 .map(WireRelatedCall::getCallId)
@@ -79,14 +78,15 @@ public final class CallEventSearch {
                 if (!header.hasCallId(encodedCallId)) {
                     continue;
                 }
-                found = true;
+                tenant = tenant != null ? tenant : header.readTenant();
                 if (header.getSequence() > afterSequence) {
                     if (entries.size() == maxEvents || byteCount >= JournalPage.MAX_BYTES) {
                         return new JournalPage(
                                 List.copyOf(entries),
                                 true,
                                 lastEntrySequence - afterSequence > entries.size(),
-                                List.of());
+                                List.of(),
+                                tenant);
                     }
                     lastSequence = header.getSequence();
                     lastEntrySequence = lastSequence;
@@ -96,11 +96,12 @@ public final class CallEventSearch {
                 }
             }
         }
-        if (!found) {
+        if (tenant == null) {
             log.getBackfill().requireEventsAfter(afterOffset);
-            throw new ProblemException(ErrorCode.CALL_NOT_FOUND, "The feed retains no event of call '" + callId + "'");
+            throw new ProblemException(JournalPage.createNotFound(callId));
         }
-        return new JournalPage(List.copyOf(entries), false, lastSequence - afterSequence > entries.size(), successors);
+        return new JournalPage(
+                List.copyOf(entries), false, lastSequence - afterSequence > entries.size(), successors, tenant);
     }
 
     /** Returns the call's blocks, oldest first, from one that begins at or before the first requested sequence. */

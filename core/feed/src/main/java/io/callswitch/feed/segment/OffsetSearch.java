@@ -5,6 +5,7 @@ import io.callswitch.feed.EventBatch;
 import io.callswitch.feed.codec.EventHeader;
 import io.callswitch.protocol.ErrorCode;
 import io.callswitch.protocol.ProblemException;
+import io.callswitch.protocol.Tenants;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayDeque;
@@ -23,6 +24,7 @@ import java.util.function.Predicate;
 public final class OffsetSearch {
     static final int BLOCKS_PER_STEP = 64;
 
+    private final String tenant;
     private final Map<String, Long> sequences;
     private final Predicate<ByteString> eventFilter;
     private final int maxOffsets;
@@ -37,10 +39,15 @@ public final class OffsetSearch {
 
     private record OffsetRange(long afterOffset, long lastOffset) {}
 
-    /** Searches after {@code afterOffset} for the encoded events that {@code eventFilter} accepts. */
+    /** Searches after {@code afterOffset} for the encoded events that {@code eventFilter} accepts. A call that {@code tenant} may not access has none. */
     public OffsetSearch(
-            Map<String, Long> sequences, long afterOffset, Predicate<ByteString> eventFilter, int maxOffsets) {
+            String tenant,
+            Map<String, Long> sequences,
+            long afterOffset,
+            Predicate<ByteString> eventFilter,
+            int maxOffsets) {
         this.sequences = new LinkedHashMap<>(sequences);
+        this.tenant = tenant;
         this.searchedOffset = afterOffset;
         this.eventFilter = eventFilter;
         this.maxOffsets = maxOffsets;
@@ -90,7 +97,7 @@ public final class OffsetSearch {
         for (int index = 0; index < block.getEventCount(); index++) {
             EventHeader header = block.readHeader(index);
             Long throughSequence = sequences.get(header.getCallId());
-            if (throughSequence == null) {
+            if (throughSequence == null || !Tenants.canAccess(tenant, header.readTenant())) {
                 continue;
             }
             lastSequences.merge(

@@ -8,7 +8,9 @@ import io.callswitch.feed.proto.RecoveryStep;
 import io.callswitch.feed.proto.SequencerState;
 import io.callswitch.feed.proto.SequencerState.ShardPosition;
 import io.callswitch.protocol.PublicationReader;
+import io.callswitch.protocol.proto.Event;
 import io.callswitch.protocol.proto.Truncation;
+import io.callswitch.protocol.wire.WireMessage;
 import it.unimi.dsi.fastutil.ints.Int2LongLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import java.util.List;
@@ -139,8 +141,16 @@ public final class Sequencer {
         return getHeldBytes() < maxHoldbackBytes || !holdback.mustHold(header);
     }
 
-    public boolean holdsCall(String callId) {
-        return holdback.holdsCall(callId);
+    /** Returns null unless an event of that call is held. */
+    public @Nullable String findTenantOfHeldCall(String callId) {
+        return !holdback.holdsCall(callId)
+                ? null
+                : holdback.getHeldEvents().stream()
+                        .map(event -> WireMessage.wrapContent(event, Event.TENANT_FIELD_NUMBER))
+                        .filter(event -> event.matchesAscii(Event.CALL_ID_FIELD_NUMBER, callId))
+                        .map(event -> event.getString(Event.TENANT_FIELD_NUMBER))
+                        .findFirst()
+                        .orElse(null);
     }
 
     public int getHeldEventCount() {

@@ -14,6 +14,7 @@ import io.callswitch.feed.JournalPage;
 import io.callswitch.feed.proto.Checkpoint;
 import io.callswitch.feed.proto.Filter;
 import io.callswitch.protocol.ProblemException;
+import io.callswitch.protocol.Tenants;
 import io.callswitch.protocol.proto.Event;
 import io.callswitch.protocol.proto.EventType;
 import io.callswitch.testkit.SimulatedDisk;
@@ -177,6 +178,7 @@ class SegmentLogTest {
         }
         SegmentLog log = appendScript(openLog());
         var search = new OffsetSearch(
+                Tenants.DEFAULT,
                 Map.of(callId, 1000L),
                 100,
                 event -> CallScript.parseEvent(event).getSequence() % 100 == 0,
@@ -199,7 +201,7 @@ class SegmentLogTest {
             script.updateCall(callId);
         }
         SegmentLog log = appendScript(openLog());
-        var search = new OffsetSearch(Map.of(callId, 1000L), 0, _ -> true, 1000);
+        var search = new OffsetSearch(Tenants.DEFAULT, Map.of(callId, 1000L), 0, _ -> true, 1000);
         assertThat(search.runStep(log)).isEmpty();
 
         log.abandonThrough(log.getLastOffset() + 1);

@@ -201,7 +201,7 @@ public final class TrunkEndpoint {
 
     private boolean mayBeAdded(String trunkName) {
         if (!cluster.hasCurrentSettings() || !network.getFormats().canWriteFormat4()) {
-            return cluster.getTenants().isEmpty();
+            return !cluster.hasTenants();
         }
         Trunk trunk = table.findTrunk(trunkName);
         return trunk != null && trunk.getInstances().stream().anyMatch(Instance::isAlive);

@@ -14,14 +14,14 @@ import io.callswitch.server.http.Json;
 import io.callswitch.server.http.Router;
 import io.callswitch.transport.HostPort;
 import io.netty.handler.codec.http.HttpMethod;
-import java.util.Collections;
 import java.util.List;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import tools.jackson.core.JsonGenerator;
 
 /** The cluster's status, drains and membership. Every node serves them. */
-public record ClusterRoutes(Scheduler core, ClusterAdmin admin, String clusterId) {
+public record ClusterRoutes(Scheduler core, ClusterAdmin admin, String clusterId, BooleanSupplier hasTenants) {
     private static final String NODE_ID = "node_id";
 
     public void register(Router router) {
@@ -60,10 +60,12 @@ public record ClusterRoutes(Scheduler core, ClusterAdmin admin, String clusterId
     }
 
     private void readStatus(Exchange exchange) {
-        boolean showsAllWarnings =
-                !Collections.disjoint(exchange.getPrincipal().scopes(), List.of(Scope.ADMIN, Scope.METRICS));
+        boolean showsAllWarnings = exchange.getPrincipal().isOperator();
+        boolean showsLoad = showsAllWarnings || !hasTenants.getAsBoolean();
         core.execute(() -> admin.readStatus(status -> exchange.respondJson(
-                200, Json.writeObject(generator -> writeStatus(generator, status, showsAllWarnings)))));
+                200,
+                Json.writeObject(generator ->
+                        writeStatus(generator, showsLoad ? status : status.withoutLoad(), showsAllWarnings)))));
     }
 
     private void changeNode(

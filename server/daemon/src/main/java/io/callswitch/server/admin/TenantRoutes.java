@@ -21,8 +21,6 @@ import tools.jackson.core.JsonGenerator;
 
 /** Creates, reads, changes and deletes tenants. Every node serves them. */
 public record TenantRoutes(Scheduler core, ClusterAdmin admin, ClusterView cluster) {
-    private static final String PATH = "/v1/tenants/{tenant_id}";
-
     /** No sum over all tenants overflows, and a JSON number holds it exactly. */
     private static final long MAX_LIMIT = 1_000_000_000_000L;
 
@@ -33,9 +31,9 @@ public record TenantRoutes(Scheduler core, ClusterAdmin admin, ClusterView clust
 
     public void register(Router router) {
         router.addAuthenticatedRoute(HttpMethod.GET, "/v1/tenants", this::listTenants);
-        router.addAuthenticatedRoute(HttpMethod.GET, PATH, this::getTenant);
-        router.addRoute(HttpMethod.PUT, PATH, Scope.ADMIN, this::putTenant);
-        router.addRoute(HttpMethod.DELETE, PATH, Scope.ADMIN, this::deleteTenant);
+        router.addAuthenticatedRoute(HttpMethod.GET, "/v1/tenants/{tenant_id}", this::getTenant);
+        router.addRoute(HttpMethod.PUT, "/v1/tenants/{tenant_id}", Scope.ADMIN, this::putTenant);
+        router.addRoute(HttpMethod.DELETE, "/v1/tenants/{tenant_id}", Scope.ADMIN, this::deleteTenant);
     }
 
     /** Returns the tenant that the field {@code tenant} names, which may be {@link Tenants#ALL}. */

@@ -1,6 +1,7 @@
 package io.callswitch.server.admin;
 
 import io.callswitch.protocol.proto.Scope;
+import io.callswitch.server.auth.TenantSelector;
 import io.callswitch.server.auth.Tickets;
 import io.callswitch.server.http.Exchange;
 import io.callswitch.server.http.Json;
@@ -20,6 +21,9 @@ public record TicketRoutes(Tickets tickets) {
     }
 
     private void createTicket(Exchange exchange) {
+        if (exchange.getQueryParameter(TenantSelector.QUERY_PARAMETER) != null) {
+            throw RequestFields.createProblem("tenant", "must be in the ticket's path, where its signature covers it");
+        }
         var fields = new RequestFields(exchange.readJsonObject(), List.of("path", "ttl_seconds"));
         String path = fields.requireString(
                 "path",

@@ -1,4 +1,5 @@
 package io.callswitch.server.auth;
 
 /** What the HTTP server consults before it admits a request. */
-public record AccessControl(TokenAuthenticator tokens, Tickets tickets, ApplicationQuotas quotas) {}
+public record AccessControl(
+        TokenAuthenticator tokens, Tickets tickets, ApplicationQuotas quotas, TenantSelector tenants) {}

@@ -26,6 +26,14 @@ public record Principal(
         return Tenants.getTenant(application);
     }
 
+    Principal withTenant(String tenant) {
+        return new Principal(
+                Tenants.qualifyApplication(tenant, Tenants.getApplicationName(application)),
+                tokenId,
+                scopes,
+                ticketLifetime);
+    }
+
     /** Returns whether the sender may see the names and figures of every tenant. */
     public boolean isOperator() {
         return scopes.contains(Scope.ADMIN) || scopes.contains(Scope.METRICS);

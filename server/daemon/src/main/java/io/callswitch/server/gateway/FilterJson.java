@@ -3,7 +3,6 @@ package io.callswitch.server.gateway;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import io.callswitch.delivery.filter.Filters;
 import io.callswitch.feed.proto.Filter;
-import io.callswitch.server.auth.Tickets;
 import io.callswitch.server.http.Json;
 import java.util.List;
 import java.util.Map;
@@ -12,7 +11,9 @@ import tools.jackson.databind.JsonNode;
 
 /** Reads and writes filters, whose public field names are those of the {@link Filter} message. */
 final class FilterJson {
-    private static final List<FieldDescriptor> FIELDS = Filter.getDescriptor().getFields();
+    private static final List<FieldDescriptor> FIELDS = Filter.getDescriptor().getFields().stream()
+            .filter(field -> field.getNumber() != Filter.TENANT_FIELD_NUMBER)
+            .toList();
     private static final List<String> FIELD_NAMES =
             FIELDS.stream().map(FieldDescriptor::getName).toList();
 
@@ -24,7 +25,7 @@ final class FilterJson {
      */
     static Filter parseQuery(Map<String, List<String>> parameters, List<String> otherNames) {
         for (String name : parameters.keySet()) {
-            if (!FIELD_NAMES.contains(name) && !otherNames.contains(name) && !name.equals(Tickets.QUERY_PARAMETER)) {
+            if (!FIELD_NAMES.contains(name) && !otherNames.contains(name) && !Inputs.isCredentialParameter(name)) {
                 throw Inputs.createInvalidRequest("The query parameter \"%s\" is unknown. Expected one of %s or %s."
                         .formatted(name, FIELD_NAMES, otherNames));
             }
@@ -58,7 +59,9 @@ final class FilterJson {
 
     static void writeFilter(JsonGenerator generator, Filter filter) {
         generator.writeObjectPropertyStart("filter");
-        filter.getAllFields()
+        filter.toBuilder()
+                .clearTenant()
+                .getAllFields()
                 .forEach((field, values) -> Json.writeStrings(
                         generator,
                         field.getName(),

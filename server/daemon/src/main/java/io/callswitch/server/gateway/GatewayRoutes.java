@@ -82,7 +82,8 @@ public final class GatewayRoutes {
     }
 
     private void streamSubscription(Exchange exchange) {
-        if (!Filters.isEmpty(FilterJson.parseQuery(exchange.getQueryParameters(), SUBSCRIPTION_PARAMETERS))) {
+        if (!Filters.matchesWholeTenant(
+                FilterJson.parseQuery(exchange.getQueryParameters(), SUBSCRIPTION_PARAMETERS))) {
             throw Inputs.createInvalidRequest(
                     "A subscription has the filter that it was created with. Remove the filter parameters, or use /v1/events.");
         }

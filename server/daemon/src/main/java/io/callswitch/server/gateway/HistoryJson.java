@@ -44,6 +44,7 @@ final class HistoryJson {
         CallSummary.End end = call.getEnd();
         generator.writeStringProperty("call_id", call.getCallId());
         generator.writeStringProperty("status", Json.formatEnum(end.status()));
+        writeOptionalString(generator, "tenant", call.getTenant());
         generator.writeStringProperty("interaction_id", call.getInteractionId());
         writeOptionalString(generator, "conference_id", start.conferenceId());
         writeOptionalString(generator, "caller", call.getCaller());

@@ -5,7 +5,6 @@ import io.callswitch.history.CallPosition;
 import io.callswitch.history.CallQuery;
 import io.callswitch.history.SearchField;
 import io.callswitch.protocol.proto.Scope;
-import io.callswitch.server.auth.Tickets;
 import io.callswitch.server.http.Exchange;
 import io.callswitch.server.http.Json;
 import io.callswitch.server.http.Router;
@@ -21,7 +20,7 @@ record HistoryRoutes(CallHistory history, JsonArrayResponse.Factory responses) {
     private static final int MAX_PAGE_SIZE = 1000;
     private static final int MAX_VALUE_LENGTH = 256;
     private static final List<String> PARAMETERS = Stream.concat(
-                    Stream.of(SearchField.values()).map(Json::formatEnum),
+                    SearchField.QUERY_FIELDS.stream().map(Json::formatEnum),
                     Stream.of("from_time", "to_time", "limit", "after"))
             .toList();
 
@@ -36,7 +35,7 @@ record HistoryRoutes(CallHistory history, JsonArrayResponse.Factory responses) {
     private void findCalls(Exchange exchange) {
         exchange.getQueryParameters().forEach(HistoryRoutes::checkParameter);
         Map<SearchField, String> values = new EnumMap<>(SearchField.class);
-        for (SearchField field : SearchField.values()) {
+        for (SearchField field : SearchField.QUERY_FIELDS) {
             String value = exchange.getQueryParameter(Json.formatEnum(field));
             if (value != null) {
                 values.put(field, value);
@@ -71,7 +70,7 @@ record HistoryRoutes(CallHistory history, JsonArrayResponse.Factory responses) {
 
     /** Ignoring an unknown, repeated or empty parameter would widen the search. */
     private static void checkParameter(String name, List<String> values) {
-        if (name.equals(Tickets.QUERY_PARAMETER)) {
+        if (Inputs.isCredentialParameter(name)) {
             return;
         }
         if (!PARAMETERS.contains(name)) {

@@ -2,6 +2,8 @@ package io.callswitch.server.gateway;
 
 import io.callswitch.protocol.ErrorCode;
 import io.callswitch.protocol.ProblemException;
+import io.callswitch.server.auth.TenantSelector;
+import io.callswitch.server.auth.Tickets;
 import io.callswitch.server.http.Exchange;
 import java.time.Duration;
 import java.time.Instant;
@@ -17,6 +19,11 @@ final class Inputs {
     private static final Pattern DIGITS = Pattern.compile("[0-9]{1,18}");
 
     private Inputs() {}
+
+    /** Returns whether the query parameter {@code name} selects the request's principal, so that every route takes it. */
+    static boolean isCredentialParameter(String name) {
+        return name.equals(Tickets.QUERY_PARAMETER) || name.equals(TenantSelector.QUERY_PARAMETER);
+    }
 
     static ProblemException createInvalidRequest(String detail) {
         return new ProblemException(ErrorCode.INVALID_REQUEST, detail);

@@ -10,6 +10,7 @@ import io.callswitch.feed.proto.Filter;
 import io.callswitch.feed.proto.Operation;
 import io.callswitch.feed.proto.PendingChange;
 import io.callswitch.protocol.CallIds;
+import io.callswitch.protocol.Tenants;
 import io.callswitch.server.http.Json;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -130,7 +131,11 @@ final class SubscriptionJson {
     private static void writeSubscription(JsonGenerator generator, Subscription subscription) {
         generator.writeStartObject();
         generator.writeStringProperty("name", subscription.key().name());
-        generator.writeStringProperty("application", subscription.key().application());
+        String application = subscription.key().application();
+        generator.writeStringProperty("application", Tenants.getApplicationName(application));
+        if (!Tenants.getTenant(application).equals(Tenants.DEFAULT)) {
+            generator.writeStringProperty("tenant", Tenants.getTenant(application));
+        }
         writeDefinition(generator, subscription.filter(), subscription.partitioning());
         PendingChange change = subscription.pendingChange();
         if (change != null) {

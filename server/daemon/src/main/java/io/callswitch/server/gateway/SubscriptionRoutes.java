@@ -9,6 +9,7 @@ import io.callswitch.feed.proto.Filter;
 import io.callswitch.feed.proto.Operation;
 import io.callswitch.history.CallHistory;
 import io.callswitch.protocol.Result;
+import io.callswitch.protocol.Tenants;
 import io.callswitch.protocol.proto.Scope;
 import io.callswitch.server.http.Exchange;
 import io.callswitch.server.http.Router;
@@ -43,7 +44,9 @@ record SubscriptionRoutes(Gateway gateway, CallHistory history, JsonArrayRespons
     /** Returns the key of the sender's own subscription. */
     static SubscriptionKey parseKey(Exchange exchange) {
         String application = exchange.getQueryParameter("application");
-        if (application != null && !application.equals(exchange.getPrincipal().application())) {
+        if (application != null
+                && !application.equals(
+                        Tenants.getApplicationName(exchange.getPrincipal().application()))) {
             throw Inputs.createInvalidRequest(
                     "\"application\" can name another application only to list, read, change, seek or delete its subscriptions.");
         }
@@ -58,7 +61,13 @@ record SubscriptionRoutes(Gateway gateway, CallHistory history, JsonArrayRespons
     private static String authorizeApplication(Exchange exchange) {
         String application = exchange.getQueryParameter("application");
         exchange.getPrincipal().requireScope(application == null ? Scope.EVENTS : Scope.ADMIN);
-        return application == null ? exchange.getPrincipal().application() : application;
+        if (application == null) {
+            return exchange.getPrincipal().application();
+        }
+        // A qualified name also reaches the subscriptions of a deleted tenant.
+        return Tenants.getTenant(application).equals(Tenants.DEFAULT)
+                ? Tenants.qualifyApplication(exchange.getPrincipal().getTenant(), application)
+                : application;
     }
 
     private static String parseName(Exchange exchange) {

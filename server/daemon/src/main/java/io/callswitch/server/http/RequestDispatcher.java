@@ -4,6 +4,7 @@ import io.callswitch.protocol.ErrorCode;
 import io.callswitch.protocol.ProblemException;
 import io.callswitch.server.auth.AccessControl;
 import io.callswitch.server.auth.Principal;
+import io.callswitch.server.auth.TenantSelector;
 import io.callswitch.server.auth.Tickets;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
@@ -19,7 +20,12 @@ record RequestDispatcher(Router router, AccessControl access, CorsPolicy cors) {
         Exchange exchange = null;
         try {
             Router.Route route = router.findRoute(request.method(), request.segments());
-            Principal principal = route.needsAuthentication() ? authenticateRequest(connection, request) : null;
+            Principal principal = route.needsAuthentication()
+                    ? access.tenants()
+                            .selectTenant(
+                                    authenticateRequest(connection, request),
+                                    request.query().get(TenantSelector.QUERY_PARAMETER))
+                    : null;
             if (principal != null) {
                 connection.assignToApplication(principal);
                 access.quotas().acquireRequest(principal);

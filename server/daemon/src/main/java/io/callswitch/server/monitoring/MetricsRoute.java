@@ -16,10 +16,11 @@ import java.util.EnumMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
-/** {@code /metrics}, which names applications and subscriptions only to a token with the {@code metrics} scope. */
+/** {@code /metrics}, which names applications, subscriptions, tenants and their trunks only to a token with the {@code metrics} scope. */
 public final class MetricsRoute {
     /** Collectors run too seldom to be compiled. Together they would delay a round by up to 20 ms. */
     private static final long SLICE_MICROS = 150;
@@ -29,16 +30,23 @@ public final class MetricsRoute {
     private final Scheduler core;
     private final PrometheusMetrics nodeMetrics;
     private final TokenAuthenticator tokens;
+    private final BooleanSupplier hasTenants;
     private final Worker formatter;
     private final Map<View, List<Exchange>> waitingScrapes = new EnumMap<>(View.class);
     private final Path dataDirectory;
     private final ThreadMetrics threadMetrics = new ThreadMetrics(Path.of("/proc/self/task"));
 
     /** The collectors of {@code nodeMetrics} run on {@code core}. */
-    public MetricsRoute(Scheduler core, PrometheusMetrics nodeMetrics, TokenAuthenticator tokens, Path dataDirectory) {
+    public MetricsRoute(
+            Scheduler core,
+            PrometheusMetrics nodeMetrics,
+            TokenAuthenticator tokens,
+            BooleanSupplier hasTenants,
+            Path dataDirectory) {
         this.core = core;
         this.nodeMetrics = nodeMetrics;
         this.tokens = tokens;
+        this.hasTenants = hasTenants;
         this.dataDirectory = dataDirectory;
         this.formatter = core.createWorker("metrics");
     }
@@ -56,7 +64,10 @@ public final class MetricsRoute {
         if (principal != null) {
             exchange.chargeResponseTo(principal);
         }
-        return principal != null && principal.scopes().contains(Scope.METRICS) ? View.FULL : View.PUBLIC;
+        if (principal != null && principal.scopes().contains(Scope.METRICS)) {
+            return View.FULL;
+        }
+        return hasTenants.getAsBoolean() ? View.TOTALS : View.PUBLIC;
     }
 
     /** Concurrent scrapes share one result, which bounds the work that unauthenticated clients can queue. */

@@ -17,6 +17,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -26,6 +27,8 @@ import java.util.function.Supplier;
 /** A registry whose values are read on its owner's thread and formatted on any other. */
 public final class PrometheusMetrics implements Metrics {
     public static final String CONTENT_TYPE = PrometheusTextFormatWriter.CONTENT_TYPE;
+
+    private static final List<String> TENANT_LABEL_NAMES = List.of("tenant", "application", "trunk");
 
     private final String namePrefix;
     private final Map<Descriptor, Consumer<Samples>> collectors = new LinkedHashMap<>();
@@ -42,7 +45,9 @@ public final class PrometheusMetrics implements Metrics {
     public enum View {
         FULL,
         /** A metric with an {@code application} label has one series with no labels: the maximum of its values. */
-        PUBLIC
+        PUBLIC,
+        /** A metric with one of {@link #TENANT_LABEL_NAMES} has no series, since any of them describes one tenant. */
+        TOTALS
     }
 
     /** One metric's values at one scrape. */
@@ -98,6 +103,9 @@ public final class PrometheusMetrics implements Metrics {
 
     private static Reading runCollector(Descriptor descriptor, Consumer<Samples> collector, View view) {
         Map<List<String>, Double> values = new LinkedHashMap<>();
+        if (view == View.TOTALS && !Collections.disjoint(descriptor.labelNames(), TENANT_LABEL_NAMES)) {
+            return () -> toSnapshot(descriptor, values);
+        }
         if (view == View.PUBLIC && descriptor.labelNames().contains("application")) {
             collector.accept((value, _) -> values.merge(List.of(), value, Double::max));
             return () -> toSnapshot(descriptor.withoutLabels(), values);

@@ -10,6 +10,7 @@ import io.callswitch.server.admin.TicketRoutes;
 import io.callswitch.server.auth.AccessControl;
 import io.callswitch.server.auth.ApplicationQuotas;
 import io.callswitch.server.auth.Principal;
+import io.callswitch.server.auth.TenantSelector;
 import io.callswitch.server.auth.Tickets;
 import io.callswitch.server.auth.TokenAuthenticator;
 import io.callswitch.server.monitoring.MetricsRoute;
@@ -39,6 +40,7 @@ import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Scanner;
+import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -96,8 +98,8 @@ class HttpServerTest {
         new TicketRoutes(tickets).register(router);
         scheduler
                 .getEventLoop()
-                .submit(() ->
-                        new MetricsRoute(scheduler, new PrometheusMetrics(""), tokens, dataDirectory).register(router))
+                .submit(() -> new MetricsRoute(scheduler, new PrometheusMetrics(""), tokens, () -> false, dataDirectory)
+                        .register(router))
                 .syncUninterruptibly();
         router.addRoute(HttpMethod.POST, "/v1/echo", Scope.COMMANDS, exchange -> {
             long delayMicros = exchange.readJsonObject().path("delay").asLong(0);
@@ -139,7 +141,11 @@ class HttpServerTest {
                 HttpMethod.GET, "/large", exchange -> exchange.respondJson(200, new byte[MAX_UNREAD_BYTES / 2]));
         var options =
                 new HttpServer.Options(null, List.of("https://crm.example"), Duration.ofSeconds(1), MAX_CONNECTIONS);
-        server = new HttpServer(options, List.of(scheduler), router, new AccessControl(tokens, tickets, quotas));
+        server = new HttpServer(
+                options,
+                List.of(scheduler),
+                router,
+                new AccessControl(tokens, tickets, quotas, new TenantSelector(Set::of)));
         port = server.listen(new HostPort("127.0.0.1", 0));
     }
 
