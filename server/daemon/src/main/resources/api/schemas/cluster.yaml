@@ -192,6 +192,13 @@ TokenDefinition:
       description: The tenant whose calls the token reaches, or `*` for all. Only `default` and `*` can have the scopes `admin` and `metrics`.
       type: string
       default: default
+    redact:
+      description: >-
+        What the token and its tickets can neither read nor search. `numbers` covers `from`, `to` and `caller`. `content` covers `attributes`,
+        `user_data`, `text`, `media` and keys. A text becomes `[redacted]`, a `digit` `X` and `attributes` empty. Either policy removes `headers`.
+      type: array
+      items: {type: string, enum: [numbers, content]}
+    expires_at: {$ref: '#/components/schemas/Time', description: 'From this time the token and its tickets are refused, and their streams end.'}
 Token:
   allOf:
     - $ref: '#/components/schemas/TokenDefinition'

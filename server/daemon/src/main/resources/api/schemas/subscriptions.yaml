@@ -199,7 +199,7 @@ ReleaseRequestMessage:
   properties:
     type: {type: string, const: release_request}
 ClosingMessage:
-  description: The gateway ends the stream. Reconnect, unless `code` is `cursor_expired`. After `unauthorized`, use a new ticket.
+  description: The gateway ends the stream. Reconnect, unless `code` is `cursor_expired`. After `unauthorized`, use a new token or ticket.
   type: object
   required: [type, code, reason, retry_ms]
   properties:

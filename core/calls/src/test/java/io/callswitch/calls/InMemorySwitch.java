@@ -9,6 +9,7 @@ import io.callswitch.calls.json.CallJson;
 import io.callswitch.calls.json.CommandJson;
 import io.callswitch.calls.json.CommandSender;
 import io.callswitch.calls.json.EventJson;
+import io.callswitch.calls.json.Redaction;
 import io.callswitch.calls.json.RequestObject;
 import io.callswitch.calls.json.SignalJson;
 import io.callswitch.calls.signal.SignalOrder;
@@ -160,7 +161,8 @@ final class InMemorySwitch implements CallContext {
     }
 
     JsonNode readCall(String callId) {
-        return JsonMapper.shared().readTree(CallJson.renderCall(calls.get(callId), getEpoch(), getOwner()));
+        return JsonMapper.shared()
+                .readTree(CallJson.renderCall(calls.get(callId), getEpoch(), getOwner(), Redaction.NONE));
     }
 
     List<JsonNode> findEvents(String type) {
@@ -215,8 +217,8 @@ final class InMemorySwitch implements CallContext {
         calls.put(call.getCallId(), call.decodeState());
         if (expectsLateSignals) {
             // A signal that a command overtook has no event, so only the owner has its correction of the bill.
-            assertThat(CallJson.renderCall(followerCalls.get(call.getCallId()), 0, ""))
-                    .isEqualTo(CallJson.renderCall(call.decodeState(), 0, ""));
+            assertThat(CallJson.renderCall(followerCalls.get(call.getCallId()), 0, "", Redaction.NONE))
+                    .isEqualTo(CallJson.renderCall(call.decodeState(), 0, "", Redaction.NONE));
         } else {
             assertThat(followerCalls.get(call.getCallId()).toByteArray()).isEqualTo(call.toByteArray());
         }

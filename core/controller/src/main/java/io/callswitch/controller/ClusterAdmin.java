@@ -214,10 +214,12 @@ public final class ClusterAdmin {
         }
         if (state.getTokensList().stream()
                 .noneMatch(token -> !token.getTokenId().equals(tokenId)
-                        && token.getScopesList().contains(Scope.ADMIN))) {
+                        && token.getScopesList().contains(Scope.ADMIN)
+                        && token.getExpiresAtMicros() == 0)) {
             throw new ProblemException(
                     ErrorCode.INVALID_STATE,
-                    "token " + tokenId + " is the last one with the admin scope; create another first");
+                    "token " + tokenId
+                            + " is the last one with the admin scope and no expires_at; create another first");
         }
         return ControllerChange.newBuilder().addRevokedTokenIds(tokenId);
     }

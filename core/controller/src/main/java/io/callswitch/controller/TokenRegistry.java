@@ -15,14 +15,16 @@ import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** The valid bearer tokens, by hash. Any thread may read it. */
+/** The bearer tokens that are not revoked, some of which may have expired. Any thread may read it. */
 public final class TokenRegistry {
     private static final int TOKEN_ID_BYTES = 8;
 
     private final List<Consumer<String>> revocationListeners = new CopyOnWriteArrayList<>();
     private volatile Map<ByteString, TokenRecord> tokensByHash = Map.of();
+    private volatile Map<String, TokenRecord> tokensById = Map.of();
     private volatile boolean loaded;
     private volatile BooleanSupplier completenessCheck = () -> true;
 
@@ -62,6 +64,10 @@ public final class TokenRegistry {
         return tokensByHash.get(hashSecret(secret));
     }
 
+    public @Nullable TokenRecord findToken(String tokenId) {
+        return tokensById.get(tokenId);
+    }
+
     /** Returns the tokens, oldest first. */
     public List<TokenRecord> listTokens() {
         return List.copyOf(tokensByHash.values());
@@ -77,6 +83,8 @@ public final class TokenRegistry {
         Map<ByteString, TokenRecord> previous = tokensByHash;
         Map<ByteString, TokenRecord> current = new LinkedHashMap<>();
         tokens.forEach(token -> current.put(token.getSha256(), token));
+        tokensById =
+                tokens.stream().collect(Collectors.toMap(TokenRecord::getTokenId, token -> token, (first, _) -> first));
         tokensByHash = current;
         loaded = true;
         for (TokenRecord token : previous.values()) {

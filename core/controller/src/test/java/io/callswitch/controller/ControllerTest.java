@@ -212,6 +212,10 @@ class ControllerTest {
         assertSuccess(callback -> cluster.getAdmin(1).revokeToken(tokenId, callback));
         assertThat(tokens.authenticate("s7")).isNull();
         assertThat(revokedIds).containsExactly(tokenId);
+        var expiringAdmin = TokenRegistry.createRecord("expiring", "ops", List.of(Scope.ADMIN), 1).toBuilder()
+                .setExpiresAtMicros(Long.MAX_VALUE)
+                .build();
+        assertSuccess(callback -> cluster.getAdmin(1).addToken(expiringAdmin, callback));
         assertError(
                 ErrorCode.INVALID_STATE,
                 callback -> cluster.getAdmin(1).revokeToken(ControllerCluster.ADMIN_TOKEN.getTokenId(), callback));

@@ -28,7 +28,9 @@ public final class PeerFormats {
     private final Consumer<String> disconnectPeer;
     private final SortedMap<String, Release> connectedPeers = new TreeMap<>();
     private final Map<String, Refusal> refusals = new HashMap<>();
-    private int activeFormat = UNKNOWN_FORMAT;
+
+    /** Any thread may read it. */
+    private volatile int activeFormat = UNKNOWN_FORMAT;
 
     public PeerFormats(Scheduler scheduler, Release localRelease, Consumer<String> disconnectPeer) {
         this.scheduler = scheduler;

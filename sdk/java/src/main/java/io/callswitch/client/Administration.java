@@ -1,11 +1,13 @@
 package io.callswitch.client;
 
 import io.callswitch.client.model.CallswitchException;
+import io.callswitch.client.model.TokenOptions;
 import io.callswitch.client.transport.Paths;
 import io.callswitch.client.transport.Requests;
 import io.callswitch.client.transport.RetryPolicy;
 import io.netty.handler.codec.http.HttpMethod;
 import java.time.Duration;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -95,7 +97,14 @@ public final class Administration {
 
     /** Creates a token. Only this response has its secret. */
     public CompletableFuture<JsonNode> createToken(String application, List<String> scopes) {
-        return client.sendRequest("POST", "/v1/tokens", Map.of("application", application, "scopes", scopes));
+        return createToken(application, scopes, TokenOptions.NONE);
+    }
+
+    public CompletableFuture<JsonNode> createToken(String application, List<String> scopes, TokenOptions options) {
+        Map<String, Object> body = new LinkedHashMap<>(options.toMap());
+        body.put("application", application);
+        body.put("scopes", scopes);
+        return client.sendRequest("POST", "/v1/tokens", body);
     }
 
     public CompletableFuture<JsonNode> revokeToken(String tokenId) {

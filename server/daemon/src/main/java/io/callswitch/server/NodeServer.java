@@ -16,6 +16,7 @@ import io.callswitch.server.admin.RecoveryRoutes;
 import io.callswitch.server.admin.SettingsRoutes;
 import io.callswitch.server.admin.TenantRoutes;
 import io.callswitch.server.admin.TicketRoutes;
+import io.callswitch.server.admin.TokenRestrictions;
 import io.callswitch.server.admin.TokenRoutes;
 import io.callswitch.server.auth.AccessControl;
 import io.callswitch.server.auth.ApplicationQuotas;
@@ -49,6 +50,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -199,13 +201,12 @@ final class NodeServer implements AutoCloseable {
 
     /** Returns the bound port. */
     int startHttpServer() {
-        var tokens = new TokenAuthenticator(node.getController().getTokens());
+        var tokens = new TokenAuthenticator(
+                node.getController().getTokens(),
+                () -> Instant.EPOCH.plus(node.getReplication().getClusterTimeMicros(), ChronoUnit.MICROS));
         var access = new AccessControl(
                 tokens,
-                new Tickets(
-                        credentials::getClusterSecrets,
-                        tokens,
-                        () -> Instant.EPOCH.plus(node.getReplication().getClusterTimeMicros(), ChronoUnit.MICROS)),
+                new Tickets(credentials::getClusterSecrets, tokens),
                 new ApplicationQuotas(
                         maxConnections,
                         config.quotas().maxConnections(),
@@ -230,6 +231,7 @@ final class NodeServer implements AutoCloseable {
     private Router createRouter(AccessControl access) {
         var router = new Router();
         Controller controller = node.getController();
+        BooleanSupplier canWriteFormat4 = network.getFormats()::canWriteFormat4;
         new CommandRoutes(core, node.getCallRequests(), access.quotas(), commandLatency).register(router);
         new ShardRoutes(core, config.nodeId(), controller, node.getReplication()).register(router);
         Gateway gateway = node.getGateway();
@@ -242,8 +244,13 @@ final class NodeServer implements AutoCloseable {
         new ClusterRoutes(core, controller.getAdmin(), config.cluster().id(), controller::hasTenants).register(router);
         new SettingsRoutes(core, controller.getAdmin(), controller).register(router);
         new RecoveryRoutes(core, controller.getRecovery()).register(router);
-        new TokenRoutes(core, controller.getAdmin(), controller.getTokens()).register(router);
         new TenantRoutes(core, controller.getAdmin(), controller).register(router);
+        new TokenRoutes(
+                        core,
+                        controller.getAdmin(),
+                        controller.getTokens(),
+                        new TokenRestrictions(access.tokens()::getTime, canWriteFormat4))
+                .register(router);
         bootstrapRoutes.register(router);
         new TicketRoutes(access.tickets()).register(router);
         new HealthRoutes(

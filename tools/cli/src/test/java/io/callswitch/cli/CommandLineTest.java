@@ -265,6 +265,14 @@ class CommandLineTest {
     }
 
     @Test
+    void createsATokenWithRedactionAndExpiry() {
+        runJsonCommand("token", "create", "wallboard", "--redact=content,numbers", "--expires-at=2999-01-01T00:00:00Z");
+
+        assertThat(runCommand("token", "list").output())
+                .containsPattern("wallboard .* numbers,content +2999-01-01T00:00:00Z");
+    }
+
+    @Test
     void listsDescribesSeeksAndDeletesAnotherApplicationsSubscription() {
         var token = "--token="
                 + runJsonCommand("token", "create", "finance").get("token").asString();

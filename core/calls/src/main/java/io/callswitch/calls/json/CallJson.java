@@ -20,13 +20,14 @@ public final class CallJson {
 
     private CallJson() {}
 
-    public static byte[] renderCall(CallState call, long epoch, String owner) {
-        return renderCall(new LiveCall(call.toByteString(), epoch, owner, /* timeMicros= */ 0));
+    public static byte[] renderCall(CallState call, long epoch, String owner, Redaction redaction) {
+        return renderCall(new LiveCall(call.toByteString(), epoch, owner, /* timeMicros= */ 0), redaction);
     }
 
-    public static byte[] renderCall(LiveCall call) {
+    public static byte[] renderCall(LiveCall call, Redaction redaction) {
         var state = new WireCall(call.wrapState());
-        return renderWithStatus(state, EnumNames.CALL_STATUSES.getName(state.getStatus()), call.epoch(), call.owner());
+        return renderWithStatus(
+                state, EnumNames.CALL_STATUSES.getName(state.getStatus()), call.epoch(), call.owner(), redaction);
     }
 
     /**
@@ -34,12 +35,13 @@ public final class CallJson {
      *
      * @param call the last state that this node knows, or a state with only the call id
      */
-    public static byte[] renderOfflineCall(CallState call, long epoch, String owner) {
-        return renderWithStatus(WireCall.encodeState(call), OFFLINE_STATUS, epoch, owner);
+    public static byte[] renderOfflineCall(CallState call, long epoch, String owner, Redaction redaction) {
+        return renderWithStatus(WireCall.encodeState(call), OFFLINE_STATUS, epoch, owner, redaction);
     }
 
-    private static byte[] renderWithStatus(WireCall call, String status, long epoch, String owner) {
-        return JsonOutput.renderObject(output -> {
+    private static byte[] renderWithStatus(
+            WireCall call, String status, long epoch, String owner, Redaction redaction) {
+        return JsonOutput.renderObject(redaction, output -> {
             output.writeString("call_id", call, CallState.CALL_ID_FIELD_NUMBER);
             output.writeString("status", status);
             output.writeNumber("sequence", call.getSequence());
@@ -57,9 +59,9 @@ public final class CallJson {
     /** Writes what a call has in common with the {@code data} of its first event. */
     static void writeContent(JsonOutput output, WireMessage call) {
         output.writeOptionalString("conference_id", call, CallState.CONFERENCE_ID_FIELD_NUMBER);
-        output.writeOptionalString("caller", call, WireCall.selectCallerField(call));
-        output.writeOptionalString("from", call, CallState.FROM_FIELD_NUMBER);
-        output.writeOptionalString("to", call, CallState.TO_FIELD_NUMBER);
+        output.writeOptionalAddress("caller", call, WireCall.selectCallerField(call));
+        output.writeOptionalAddress("from", call, CallState.FROM_FIELD_NUMBER);
+        output.writeOptionalAddress("to", call, CallState.TO_FIELD_NUMBER);
         output.writeOptionalString("queue", call, CallState.QUEUE_FIELD_NUMBER);
         output.writeAttributes(call, CallState.ATTRIBUTES_FIELD_NUMBER);
         output.writeObjects("legs", call, CallState.LEGS_FIELD_NUMBER, CallJson::writeLeg);
@@ -84,13 +86,14 @@ public final class CallJson {
     static void writeLegDetails(JsonOutput output, WireMessage leg) {
         output.writeString("direction", leg.getLong(Leg.INBOUND_FIELD_NUMBER) != 0 ? "inbound" : "outbound");
         output.writeString("trunk", leg, Leg.TRUNK_FIELD_NUMBER);
-        output.writeOptionalString("from", leg, Leg.FROM_FIELD_NUMBER);
-        output.writeString("to", leg, Leg.TO_FIELD_NUMBER);
+        output.writeOptionalAddress("from", leg, Leg.FROM_FIELD_NUMBER);
+        output.writeAddress("to", leg, Leg.TO_FIELD_NUMBER);
         output.writeOptionalString("agent_id", leg, Leg.AGENT_ID_FIELD_NUMBER);
         if (leg.hasField(Leg.KEEP_ALONE_FIELD_NUMBER)) {
             output.writeBoolean("keep_alone", true);
         }
-        if (leg.hasField(Leg.HEADERS_FIELD_NUMBER)) {
+        // A header can hold a number, as P-Asserted-Identity does, or an application's data.
+        if (leg.hasField(Leg.HEADERS_FIELD_NUMBER) && output.getRedaction() == Redaction.NONE) {
             output.writeHeaders(leg.listMessages(Leg.HEADERS_FIELD_NUMBER, Header.VALUE_FIELD_NUMBER));
         }
         output.writeOptionalTime("created_at", leg.getLong(Leg.CREATED_AT_MICROS_FIELD_NUMBER));
@@ -115,8 +118,8 @@ public final class CallJson {
     static void writePlayback(JsonOutput output, WireMessage playback) {
         output.writeString("playback_id", playback, Playback.PLAYBACK_ID_FIELD_NUMBER);
         output.writeOptionalString("leg_id", playback, Playback.LEG_ID_FIELD_NUMBER);
-        output.writeOptionalString("media", playback, Playback.MEDIA_FIELD_NUMBER);
-        output.writeOptionalString("text", playback, Playback.TEXT_FIELD_NUMBER);
+        output.writeOptionalContent("media", playback, Playback.MEDIA_FIELD_NUMBER);
+        output.writeOptionalContent("text", playback, Playback.TEXT_FIELD_NUMBER);
         if (playback.hasField(Playback.LOOP_FIELD_NUMBER)) {
             output.writeBoolean("loop", true);
         }
@@ -128,7 +131,7 @@ public final class CallJson {
         output.writeOptionalString("terminator", gather, Gather.TERMINATOR_FIELD_NUMBER);
         output.writeBoolean("sensitive", gather.getLong(Gather.SENSITIVE_FIELD_NUMBER) != 0);
         output.writeOptionalTime("expires_at", gather.getLong(Gather.DEADLINE_MICROS_FIELD_NUMBER));
-        output.writeString("digits", gather, Gather.DIGITS_FIELD_NUMBER);
+        output.writeContent("digits", gather, Gather.DIGITS_FIELD_NUMBER);
         if (gather.hasField(Gather.INTER_DIGIT_TIMEOUT_MS_FIELD_NUMBER)) {
             output.writeNumber("inter_digit_timeout_ms", gather.getLong(Gather.INTER_DIGIT_TIMEOUT_MS_FIELD_NUMBER));
         }

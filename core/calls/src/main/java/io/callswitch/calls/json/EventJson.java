@@ -3,6 +3,7 @@ package io.callswitch.calls.json;
 import io.callswitch.calls.HangupCause;
 import io.callswitch.calls.WireEvent;
 import io.callswitch.calls.WireLeg;
+import io.callswitch.calls.command.Digits;
 import io.callswitch.calls.legacy.OversizedSignals;
 import io.callswitch.protocol.proto.AttributeChanges;
 import io.callswitch.protocol.proto.Bill;
@@ -17,6 +18,7 @@ import io.callswitch.protocol.proto.Recording;
 import io.callswitch.protocol.proto.RelatedCall;
 import io.callswitch.protocol.wire.WireMessage;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Renders the public JSON of events from their encoded form. An instance reuses a buffer, so it is not thread-safe. */
 public final class EventJson {
@@ -27,10 +29,19 @@ public final class EventJson {
     private static final Event.PayloadCase[] PAYLOAD_CASES = Event.PayloadCase.values();
     private static final List<HangupCause> NAMED_CAUSES = List.of(HangupCause.values());
 
-    private final JsonOutput output = new JsonOutput(INITIAL_CAPACITY);
+    private final JsonOutput output;
+
+    public EventJson(Redaction redaction) {
+        output = new JsonOutput(INITIAL_CAPACITY, redaction);
+    }
+
+    /** Returns null for {@link Redaction#NONE}, whose JSON its readers share. */
+    public static @Nullable EventJson createRedactor(Redaction redaction) {
+        return redaction == Redaction.NONE ? null : new EventJson(redaction);
+    }
 
     public static byte[] renderEvent(long offset, Event event) {
-        return new EventJson()
+        return new EventJson(Redaction.NONE)
                 .renderEncodedEvent(offset, WireMessage.wrapContent(event.toByteString(), MAX_FIELD_NUMBER));
     }
 
@@ -90,7 +101,7 @@ public final class EventJson {
             case PLAYBACK -> CallJson.writePlayback(output, output.readMessage(event, Event.PLAYBACK_FIELD_NUMBER));
             case GATHER -> CallJson.writeGather(output, output.readMessage(event, Event.GATHER_FIELD_NUMBER));
             case RECORDING -> writeRecording(output, event);
-            case TEXT -> output.writeString(getTextProperty(WireEvent.readType(event)), event, Event.TEXT_FIELD_NUMBER);
+            case TEXT -> writeText(output, event);
             case ROLE ->
                 output.writeEnum("role", EnumNames.ROLES, ConferenceRole.forNumber((int)
                         event.getLong(Event.ROLE_FIELD_NUMBER)));
@@ -107,7 +118,7 @@ public final class EventJson {
         output.writeOptionalString("gather_id", event, Event.GATHER_ID_FIELD_NUMBER);
         output.writeOptionalTime("stay_answered_at", event.getLong(Event.STAY_ANSWERED_AT_MICROS_FIELD_NUMBER));
         output.writeOptionalTime("occurred_at", event.getLong(Event.OCCURRED_AT_MICROS_FIELD_NUMBER));
-        output.writeOptionalString("user_data", event, Event.USER_DATA_FIELD_NUMBER);
+        output.writeOptionalContent("user_data", event, Event.USER_DATA_FIELD_NUMBER);
     }
 
     private static Event.PayloadCase findPayloadCase(WireMessage event) {
@@ -119,13 +130,22 @@ public final class EventJson {
         return Event.PayloadCase.PAYLOAD_NOT_SET;
     }
 
-    private static String getTextProperty(EventType type) {
-        return switch (type) {
-            case DTMF_SENT -> "digits";
-            case DTMF_RECEIVED -> "digit";
-            case FALLBACK_SKIPPED -> "detail";
-            default -> "text";
-        };
+    private static void writeText(JsonOutput output, WireMessage event) {
+        int field = Event.TEXT_FIELD_NUMBER;
+        switch (WireEvent.readType(event)) {
+            case DTMF_SENT -> output.writeContent("digits", event, field);
+            case DTMF_RECEIVED -> {
+                if (output.getRedaction().hidesContent()) {
+                    output.writeString("digit", Digits.MASK);
+                } else {
+                    output.writeString("digit", event, field);
+                }
+            }
+            // The text of an error may quote any argument of the fallback's command.
+            case FALLBACK_SKIPPED ->
+                output.writeRedactable("detail", event, field, output.getRedaction() != Redaction.NONE);
+            default -> output.writeContent("text", event, field);
+        }
     }
 
     private static void writeRelatedCall(JsonOutput output, WireMessage related) {
@@ -143,7 +163,7 @@ public final class EventJson {
     private static void writeNewLeg(JsonOutput output, WireMessage event) {
         WireMessage newLeg = output.readMessage(event, Event.NEW_LEG_FIELD_NUMBER);
         CallJson.writeLegDetails(output, output.readMessage(newLeg, NewLeg.LEG_FIELD_NUMBER));
-        output.writeOptionalString("caller", newLeg, NewLeg.CALLER_FIELD_NUMBER);
+        output.writeOptionalAddress("caller", newLeg, NewLeg.CALLER_FIELD_NUMBER);
         output.writeOptionalString("queue", event, Event.QUEUE_FIELD_NUMBER);
         output.writeAttributes(newLeg, NewLeg.ATTRIBUTES_FIELD_NUMBER);
     }

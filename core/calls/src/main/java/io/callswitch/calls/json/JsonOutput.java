@@ -21,6 +21,7 @@ final class JsonOutput {
     private static final int INITIAL_CAPACITY = 256;
 
     private final JsonBuffer buffer;
+    private final Redaction redaction;
 
     /** The storage of nested messages, of which the first {@code usedIndexCount} are in use. */
     private final List<int[]> messageIndexes = new ArrayList<>();
@@ -28,16 +29,25 @@ final class JsonOutput {
     private final int[] attributeIndex = WireMessage.createIndex(Attribute.VALUE_JSON_FIELD_NUMBER);
     private int usedIndexCount;
 
-    JsonOutput(int capacity) {
+    JsonOutput(int capacity, Redaction redaction) {
+        this.redaction = redaction;
         buffer = new JsonBuffer(capacity);
     }
 
     /** Returns one object as UTF-8 with no line break. */
     static byte[] renderObject(Consumer<JsonOutput> propertyWriter) {
-        var output = new JsonOutput(INITIAL_CAPACITY);
+        return renderObject(Redaction.NONE, propertyWriter);
+    }
+
+    static byte[] renderObject(Redaction redaction, Consumer<JsonOutput> propertyWriter) {
+        var output = new JsonOutput(INITIAL_CAPACITY, redaction);
         output.startDocument();
         propertyWriter.accept(output);
         return output.finishDocument();
+    }
+
+    Redaction getRedaction() {
+        return redaction;
     }
 
     void startDocument() {
@@ -76,6 +86,37 @@ final class JsonOutput {
 
     void writeOptionalString(String name, WireMessage message, int field) {
         if (message.hasField(field)) {
+            writeString(name, message, field);
+        }
+    }
+
+    /** Writes a phone number or an address, subject to the redaction. */
+    void writeAddress(String name, WireMessage message, int field) {
+        writeRedactable(name, message, field, redaction.hidesNumbers());
+    }
+
+    void writeOptionalAddress(String name, WireMessage message, int field) {
+        if (message.hasField(field)) {
+            writeAddress(name, message, field);
+        }
+    }
+
+    /** Writes speech, keys, a prompt or an application's data, subject to the redaction. */
+    void writeContent(String name, WireMessage message, int field) {
+        writeRedactable(name, message, field, redaction.hidesContent());
+    }
+
+    void writeOptionalContent(String name, WireMessage message, int field) {
+        if (message.hasField(field)) {
+            writeContent(name, message, field);
+        }
+    }
+
+    /** An empty value stays empty. */
+    void writeRedactable(String name, WireMessage message, int field, boolean redacted) {
+        if (redacted && message.hasField(field)) {
+            writeString(name, Redaction.PLACEHOLDER);
+        } else {
             writeString(name, message, field);
         }
     }
@@ -150,13 +191,14 @@ final class JsonOutput {
         buffer.appendByte(']');
     }
 
-    /** Writes the property {@code attributes}, with null for a removed key. */
+    /** Writes the property {@code attributes}, with null for a removed key. It is empty if content is redacted. */
     void writeAttributes(WireMessage message, int field) {
         int valueField = Attribute.VALUE_JSON_FIELD_NUMBER;
         buffer.appendName("attributes");
         buffer.appendByte('{');
         byte[] bytes = message.getArray();
-        for (int offset = getFieldOffset(message, field); offset < message.getEndOffset(field); ) {
+        int endOffset = redaction.hidesContent() ? 0 : message.getEndOffset(field);
+        for (int offset = getFieldOffset(message, field); offset < endOffset; ) {
             int start = Wire.skipHeader(bytes, offset);
             offset = Wire.skipField(bytes, offset);
             var attribute = new WireMessage(bytes, start, offset, attributeIndex);

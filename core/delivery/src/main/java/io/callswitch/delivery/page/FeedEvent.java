@@ -1,6 +1,7 @@
 package io.callswitch.delivery.page;
 
 import io.callswitch.calls.json.EventJson;
+import io.callswitch.calls.json.Redaction;
 import io.callswitch.delivery.filter.FilterKeys;
 import io.callswitch.protocol.CallIds;
 import io.callswitch.protocol.proto.Event;
@@ -42,10 +43,19 @@ public final class FeedEvent {
         return encoded.getSizeBytes();
     }
 
-    /** Returns the public JSON. The caller must not modify it. */
+    /** Returns the public JSON with no redaction. The caller must not modify it. */
     public byte[] getJson() {
         byte[] result = json;
-        return result != null ? result : renderJson(new EventJson());
+        return result != null ? result : renderJson(new EventJson(Redaction.NONE));
+    }
+
+    /**
+     * Returns the JSON with a reader's redaction. A redacted one is not stored, so that other readers pay nothing for it.
+     *
+     * @param redactor a renderer that only the calling thread uses, or null for no redaction
+     */
+    public byte[] getJson(@Nullable EventJson redactor) {
+        return redactor == null ? getJson() : redactor.renderEncodedEvent(offset, encoded);
     }
 
     /** Renders those of {@code events} that have no JSON yet, which costs less than one {@link #getJson} for each. */
@@ -54,7 +64,7 @@ public final class FeedEvent {
         for (int index = 0; index < events.size(); index++) {
             FeedEvent event = events.get(index);
             if (event.json == null) {
-                renderer = renderer != null ? renderer : new EventJson();
+                renderer = renderer != null ? renderer : new EventJson(Redaction.NONE);
                 var _ = event.renderJson(renderer);
             }
         }

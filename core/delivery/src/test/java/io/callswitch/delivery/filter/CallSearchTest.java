@@ -2,6 +2,7 @@ package io.callswitch.delivery.filter;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.callswitch.calls.json.Redaction;
 import io.callswitch.protocol.proto.Attribute;
 import io.callswitch.protocol.proto.CallState;
 import io.callswitch.protocol.proto.Leg;
@@ -22,6 +23,22 @@ class CallSearchTest {
     void matchesSubstringOfAnyFieldIgnoringCase() {
         assertThat(List.of("", "c7-2", "i3-1", "+1555", "sALES", "c3-1-1", "2041", "A17", "émile b"))
                 .allMatch(text -> new CallSearch(text).matchesCall(CALL));
+    }
+
+    @Test
+    void findsNoRedactedField() {
+        List<String> texts = List.of("a17", "sales", "+15550100", "(555) 0100", "2041", "borel");
+
+        assertThat(texts)
+                .filteredOn(text -> new CallSearch(text, Redaction.NUMBERS).matchesCall(CALL))
+                .containsExactly("a17", "sales", "borel");
+        assertThat(texts)
+                .filteredOn(text -> !new CallSearch(text, Redaction.CONTENT).matchesCall(CALL))
+                .containsExactly("borel");
+        assertThat(texts)
+                .filteredOn(text -> new CallSearch(text, Redaction.ALL).matchesCall(CALL))
+                .containsExactly("a17", "sales");
+        assertThat(new CallSearch("2041", Redaction.NUMBERS)).isNotEqualTo(new CallSearch("2041"));
     }
 
     @Test

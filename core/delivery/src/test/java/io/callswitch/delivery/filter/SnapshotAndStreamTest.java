@@ -7,6 +7,7 @@ import io.callswitch.calls.LiveCalls;
 import io.callswitch.calls.json.CallJson;
 import io.callswitch.calls.json.EnumNames;
 import io.callswitch.calls.json.EventJson;
+import io.callswitch.calls.json.Redaction;
 import io.callswitch.feed.proto.Filter;
 import io.callswitch.protocol.proto.CallState;
 import io.callswitch.protocol.proto.Event;
@@ -101,7 +102,8 @@ class SnapshotAndStreamTest {
         for (LiveCall call : liveCalls.copyCalls()) {
             CallState state = call.decodeState();
             if (matcher.matchesCall(state)) {
-                snapshot.put(state.getCallId(), (ObjectNode) JsonMapper.shared().readTree(CallJson.renderCall(call)));
+                snapshot.put(state.getCallId(), (ObjectNode)
+                        JsonMapper.shared().readTree(CallJson.renderCall(call, Redaction.NONE)));
             }
         }
         return snapshot;

@@ -3,6 +3,8 @@ package io.callswitch.server.admin;
 import io.callswitch.protocol.ErrorCode;
 import io.callswitch.protocol.ProblemException;
 import io.callswitch.server.http.Json;
+import java.time.Instant;
+import java.time.format.DateTimeParseException;
 import java.util.List;
 import java.util.function.Predicate;
 import tools.jackson.databind.JsonNode;
@@ -39,6 +41,21 @@ final class RequestFields {
             throw createProblem(name, "must be true or false");
         }
         return hasField(name) && body.path(name).booleanValue();
+    }
+
+    Instant requireTime(String name) {
+        try {
+            return Instant.parse(body.path(name).stringValue(""));
+        } catch (DateTimeParseException _) {
+            throw createProblem(name, "must be an RFC 3339 time, such as 2027-01-08T09:00:00Z");
+        }
+    }
+
+    /** Returns an empty list for an absent field or an empty array. */
+    <E extends Enum<E>> List<E> readEnums(String name, List<E> constants) {
+        boolean empty =
+                !hasField(name) || (body.path(name).isArray() && body.path(name).isEmpty());
+        return empty ? List.of() : requireEnums(name, constants);
     }
 
     int requirePositiveInteger(String name, int max) {

@@ -38,7 +38,8 @@ public record TicketRoutes(Tickets tickets) {
             generator.writeStringProperty("ticket", ticket);
             generator.writeStringProperty(
                     "path", path + (path.contains("?") ? "&" : "?") + Tickets.QUERY_PARAMETER + "=" + ticket);
-            generator.writeStringProperty("expires_at", expiry.toString());
+            generator.writeStringProperty(
+                    "expires_at", exchange.getPrincipal().limitToExpiry(expiry).toString());
         }));
     }
 

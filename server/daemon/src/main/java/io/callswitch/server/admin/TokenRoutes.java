@@ -19,7 +19,7 @@ import java.util.List;
 import tools.jackson.core.JsonGenerator;
 
 /** Creates, lists and revokes bearer tokens. */
-public record TokenRoutes(Scheduler core, ClusterAdmin admin, TokenRegistry registry) {
+public record TokenRoutes(Scheduler core, ClusterAdmin admin, TokenRegistry registry, TokenRestrictions restrictions) {
     public void register(Router router) {
         router.addRoute(HttpMethod.GET, "/v1/tokens", Scope.ADMIN, this::listTokens);
         router.addRoute(HttpMethod.POST, "/v1/tokens", Scope.ADMIN, this::createToken);
@@ -38,9 +38,10 @@ public record TokenRoutes(Scheduler core, ClusterAdmin admin, TokenRegistry regi
     }
 
     private void createToken(Exchange exchange) {
-        var fields = new RequestFields(exchange.readJsonObject(), List.of("application", "scopes", "tenant"));
+        var fields = new RequestFields(
+                exchange.readJsonObject(), List.of("application", "scopes", "tenant", "redact", "expires_at"));
         String secret = Secrets.generateToken();
-        TokenRecord token = TokenRegistry.createRecord(
+        TokenRecord unrestricted = TokenRegistry.createRecord(
                         secret,
                         fields.requireString(
                                 "application", "[\\w.-]{1,64}", "1 to 64 letters, digits, '.', '_' or '-'"),
@@ -49,7 +50,8 @@ public record TokenRoutes(Scheduler core, ClusterAdmin admin, TokenRegistry regi
                 .toBuilder()
                 .setTenant(TenantRoutes.parseTenantField(fields))
                 .build();
-        requireTenantScopes(token);
+        requireTenantScopes(unrestricted);
+        TokenRecord token = restrictions.restrictToken(unrestricted, fields);
         byte[] body = Json.writeObject(
                 generator -> writeTokenProperties(generator.writeStringProperty("token", secret), token));
         AdminChanges.submitChange(
@@ -84,6 +86,7 @@ public record TokenRoutes(Scheduler core, ClusterAdmin admin, TokenRegistry regi
                 generator,
                 "scopes",
                 token.getScopesList().stream().map(Json::formatEnum).toList());
+        TokenRestrictions.writeProperties(generator, token);
         generator.writeStringProperty(
                 "created_at",
                 Instant.EPOCH

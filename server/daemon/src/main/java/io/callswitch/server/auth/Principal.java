@@ -1,23 +1,32 @@
 package io.callswitch.server.auth;
 
 import io.callswitch.calls.json.CommandSender;
+import io.callswitch.calls.json.Redaction;
 import io.callswitch.protocol.ErrorCode;
+import io.callswitch.protocol.Problem;
 import io.callswitch.protocol.ProblemException;
 import io.callswitch.protocol.Tenants;
 import io.callswitch.protocol.proto.Scope;
-import java.time.Duration;
+import java.time.Instant;
 import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** The authenticated sender of a request. {@code application} is {@linkplain Tenants qualified} by its tenant. {@code ticketLifetime} is what remains of its ticket, or null for a token. */
+/**
+ * The authenticated sender of a request.
+ *
+ * @param application is {@linkplain Tenants qualified} by its tenant
+ * @param expiry the cluster time from which its token or ticket is refused, or null
+ */
 public record Principal(
         String application,
         String tokenId,
         Set<Scope> scopes,
-        @Nullable Duration ticketLifetime) {
+        Redaction redaction,
+        @Nullable Instant expiry,
+        boolean isTicket) {
     public static final List<Scope> ALL_SCOPES =
             List.of(Scope.EVENTS, Scope.COMMANDS, Scope.TRUNK, Scope.ADMIN, Scope.METRICS);
 
@@ -42,6 +51,27 @@ public record Principal(
     /** Returns false for a token with the {@code admin} scope, which could issue itself more applications anyway. */
     public boolean hasQuota() {
         return !scopes.contains(Scope.ADMIN);
+    }
+
+    public Problem describeExpiry() {
+        return new Problem(
+                ErrorCode.UNAUTHORIZED, "The " + (isTicket ? "ticket" : "token") + " expired at " + expiry + ".");
+    }
+
+    /** Returns the earlier of {@code time} and the expiry. */
+    public Instant limitToExpiry(Instant time) {
+        return expiry != null && expiry.isBefore(time) ? expiry : time;
+    }
+
+    /** Returns the holder of a ticket that this token has issued. It has the token's application and redaction. */
+    Principal toTicketHolder(Instant ticketExpiry) {
+        return new Principal(
+                application,
+                tokenId,
+                Set.of(Scope.EVENTS),
+                redaction,
+                limitToExpiry(ticketExpiry),
+                /* isTicket= */ true);
     }
 
     public CommandSender toCommandSender() {

@@ -2,13 +2,10 @@ package io.callswitch.server.auth;
 
 import io.callswitch.protocol.ErrorCode;
 import io.callswitch.protocol.ProblemException;
-import io.callswitch.protocol.proto.Scope;
 import io.callswitch.transport.Hmac;
 import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
-import java.time.Duration;
 import java.time.Instant;
-import java.time.InstantSource;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Base64;
@@ -46,17 +43,15 @@ public final class Tickets {
 
     private final Supplier<List<String>> clusterSecrets;
     private final TokenAuthenticator tokens;
-    private final InstantSource clock;
 
-    public Tickets(Supplier<List<String>> clusterSecrets, TokenAuthenticator tokens, InstantSource clock) {
+    public Tickets(Supplier<List<String>> clusterSecrets, TokenAuthenticator tokens) {
         this.clusterSecrets = clusterSecrets;
         this.tokens = tokens;
-        this.clock = clock;
     }
 
     /** Returns the first whole second that is more than {@code lifetimeSeconds} away. */
     public Instant computeExpiry(int lifetimeSeconds) {
-        return clock.instant().plusSeconds(lifetimeSeconds + 1L).truncatedTo(ChronoUnit.SECONDS);
+        return tokens.getTime().plusSeconds(lifetimeSeconds + 1L).truncatedTo(ChronoUnit.SECONDS);
     }
 
     /** During a rotation, the ticket has one signature for each secret. */
@@ -93,14 +88,9 @@ public final class Tickets {
                                 expected.getBytes(StandardCharsets.UTF_8), actual.getBytes(StandardCharsets.UTF_8))))) {
             throw new ProblemException(ErrorCode.UNAUTHORIZED, "The ticket was not issued for this path and query.");
         }
-        if (clock.instant().isAfter(expiry)) {
+        if (!tokens.getTime().isBefore(expiry)) {
             throw new ProblemException(ErrorCode.UNAUTHORIZED, "The ticket expired at " + expiry + ".");
         }
-        Principal issuer = tokens.getPrincipal(matcher.group(2));
-        return new Principal(
-                issuer.application(),
-                issuer.tokenId(),
-                Set.of(Scope.EVENTS),
-                Duration.between(clock.instant(), expiry));
+        return tokens.requireUnexpired(tokens.getPrincipal(matcher.group(2)).toTicketHolder(expiry));
     }
 }

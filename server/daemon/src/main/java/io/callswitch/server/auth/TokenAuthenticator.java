@@ -1,5 +1,6 @@
 package io.callswitch.server.auth;
 
+import io.callswitch.calls.json.Redaction;
 import io.callswitch.controller.TokenRegistry;
 import io.callswitch.protocol.ErrorCode;
 import io.callswitch.protocol.ProblemException;
@@ -7,10 +8,15 @@ import io.callswitch.protocol.Tenants;
 import io.callswitch.protocol.proto.TokenRecord;
 import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.InstantSource;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
@@ -19,10 +25,13 @@ public final class TokenAuthenticator {
     private static final String BEARER_PREFIX = "Bearer ";
 
     private final TokenRegistry registry;
+    private final InstantSource clock;
     private final Map<Runnable, String> tokenIdsByRevocationListener = new ConcurrentHashMap<>();
     private final AtomicLong revocationCount = new AtomicLong();
 
-    public TokenAuthenticator(TokenRegistry registry) {
+    /** {@code clock} returns the cluster's time, so that a node with a wrong clock agrees with the others on expiries. */
+    public TokenAuthenticator(TokenRegistry registry, InstantSource clock) {
+        this.clock = clock;
         this.registry = registry;
         registry.addRevocationListener(this::runRevocationListeners);
     }
@@ -30,15 +39,32 @@ public final class TokenAuthenticator {
     /**
      * Returns the owner of the bearer token in an {@code Authorization} header, or null if it has no bearer token.
      *
-     * @throws ProblemException if the token is invalid or cannot be checked yet
+     * @throws ProblemException if the token is invalid, has expired or cannot be checked yet
      */
     public @Nullable Principal authenticateHeader(@Nullable String authorization) {
         if (authorization == null || !authorization.regionMatches(true, 0, BEARER_PREFIX, 0, BEARER_PREFIX.length())) {
             return null;
         }
         requireLoaded();
-        return createPrincipal(registry.authenticate(
-                authorization.substring(BEARER_PREFIX.length()).strip()));
+        return requireUnexpired(createPrincipal(registry.authenticate(
+                authorization.substring(BEARER_PREFIX.length()).strip())));
+    }
+
+    public Instant getTime() {
+        return clock.instant();
+    }
+
+    /** Returns the time until {@code principal} expires, which is positive exactly while it is valid. */
+    public long computeRemainingMicros(Principal principal) {
+        Instant expiry = principal.expiry();
+        return expiry == null ? Long.MAX_VALUE : TimeUnit.MICROSECONDS.convert(Duration.between(getTime(), expiry));
+    }
+
+    Principal requireUnexpired(Principal principal) {
+        if (computeRemainingMicros(principal) <= 0) {
+            throw new ProblemException(principal.describeExpiry());
+        }
+        return principal;
     }
 
     public boolean isLoaded() {
@@ -47,13 +73,13 @@ public final class TokenAuthenticator {
 
     Principal getPrincipal(String tokenId) {
         requireLoaded();
-        return createPrincipal(findToken(tokenId));
+        return createPrincipal(registry.findToken(tokenId));
     }
 
     /** Runs {@code listener} once, on any thread, when the token is revoked, or now if it already is. */
     public void addRevocationListener(String tokenId, Runnable listener) {
         tokenIdsByRevocationListener.put(listener, tokenId);
-        if (findToken(tokenId) == null) {
+        if (registry.findToken(tokenId) == null) {
             runRevocationListeners(tokenId);
         }
     }
@@ -69,13 +95,6 @@ public final class TokenAuthenticator {
                 listener.run();
             }
         }
-    }
-
-    private @Nullable TokenRecord findToken(String tokenId) {
-        return registry.listTokens().stream()
-                .filter(token -> token.getTokenId().equals(tokenId))
-                .findAny()
-                .orElse(null);
     }
 
     private void requireLoaded() {
@@ -98,7 +117,11 @@ public final class TokenAuthenticator {
                 Tenants.qualifyApplication(token.getTenant(), token.getApplication()),
                 token.getTokenId(),
                 Set.copyOf(token.getScopesList()),
-                /* ticketLifetime= */ null);
+                Redaction.fromPolicies(token.getRedactList()),
+                token.getExpiresAtMicros() == 0
+                        ? null
+                        : Instant.EPOCH.plus(token.getExpiresAtMicros(), ChronoUnit.MICROS),
+                /* isTicket= */ false);
     }
 
     /** Remembers one connection's last valid header, until any token is revoked. Not thread-safe. */
@@ -122,7 +145,7 @@ public final class TokenAuthenticator {
                 header = newHeader;
                 checkedRevocationCount = newRevocationCount;
             }
-            return principal;
+            return principal == null ? null : requireUnexpired(principal);
         }
     }
 }

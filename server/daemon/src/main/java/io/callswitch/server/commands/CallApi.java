@@ -2,6 +2,7 @@ package io.callswitch.server.commands;
 
 import io.callswitch.calls.json.CallJson;
 import io.callswitch.calls.json.CommandJson;
+import io.callswitch.calls.json.Redaction;
 import io.callswitch.calls.json.RequestObject;
 import io.callswitch.calls.json.SignalJson;
 import io.callswitch.protocol.Problem;
@@ -82,7 +83,7 @@ record CallApi(
         core.executeInline(() -> readLimiter.<CallView>submitRead(
                 principal.application(),
                 onRead -> requests.readCall(principal.application(), callId, onRead),
-                result -> reply.accept(result.map(CallApi::renderCall))));
+                result -> reply.accept(result.map(view -> renderCall(view, principal.redaction())))));
     }
 
     private Consumer<Result<CommandResult>> createTimedRenderer(
@@ -97,9 +98,9 @@ record CallApi(
         return TimeUnit.NANOSECONDS.toMicros(System.nanoTime());
     }
 
-    private static byte[] renderCall(CallView view) {
+    private static byte[] renderCall(CallView view, Redaction redaction) {
         return view.offline()
-                ? CallJson.renderOfflineCall(view.call(), view.epoch(), view.owner())
-                : CallJson.renderCall(view.call(), view.epoch(), view.owner());
+                ? CallJson.renderOfflineCall(view.call(), view.epoch(), view.owner(), redaction)
+                : CallJson.renderCall(view.call(), view.epoch(), view.owner(), redaction);
     }
 }

@@ -18,13 +18,13 @@ final class CloudEventJson {
 
     private CloudEventJson() {}
 
-    static byte[] renderCloudEvent(FeedEvent event) {
+    static byte[] renderCloudEvent(FeedEvent event, byte[] eventJson) {
         byte[] attributes = Json.write(generator -> writeAttributes(generator, event.getOffset(), event.getEvent()));
         int closingBraceIndex = attributes.length - 1;
-        return ByteBuffer.allocate(attributes.length + DATA_PROPERTY.length + event.getJson().length)
+        return ByteBuffer.allocate(attributes.length + DATA_PROPERTY.length + eventJson.length)
                 .put(attributes, 0, closingBraceIndex)
                 .put(DATA_PROPERTY)
-                .put(event.getJson())
+                .put(eventJson)
                 .put(attributes[closingBraceIndex])
                 .array();
     }

@@ -14,7 +14,6 @@ import io.callswitch.protocol.ErrorCode;
 import io.callswitch.protocol.Problem;
 import io.callswitch.protocol.ProblemException;
 import io.callswitch.protocol.Result;
-import io.callswitch.runtime.Scheduler;
 import io.callswitch.server.http.Exchange;
 import io.callswitch.server.http.Json;
 import io.callswitch.server.http.ProblemJson;
@@ -27,7 +26,6 @@ import io.netty.handler.codec.http.HttpHeaderValues;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
@@ -58,9 +56,7 @@ final class ConsumerConnection implements StreamSink, StreamListener {
     private @Nullable EventStream stream;
     private @Nullable StreamConnection connection;
     private @Nullable String suggestedGatewayUrl;
-    private long openedAtMicros;
     private long lastFlushNumber;
-    private Scheduler.Timer ticketTimer = () -> {};
     private int pendingAcknowledgmentCount;
 
     /** The replies that were written since the socket's buffer became full. */
@@ -92,7 +88,6 @@ final class ConsumerConnection implements StreamSink, StreamListener {
     }
 
     void open() {
-        openedAtMicros = loop.getScheduler().getMonotonicMicros();
         stream = loop.openStream(request, this);
     }
 
@@ -169,18 +164,12 @@ final class ConsumerConnection implements StreamSink, StreamListener {
                 : exchange.startEventStream(format.compressed() ? HttpHeaderValues.ZSTD : null, this);
         connection.deferReads(
                 handler -> loop.getReadThrottle().submitRead(request.source().application(), handler));
-        Duration lifetime = exchange.getPrincipal().ticketLifetime();
-        if (lifetime != null) {
-            long elapsedMicros = loop.getScheduler().getMonotonicMicros() - openedAtMicros;
-            ticketTimer = loop.getScheduler()
-                    .schedule(
-                            Math.max(0, TimeUnit.MICROSECONDS.convert(lifetime) - elapsedMicros), this::closeAsExpired);
-        }
     }
 
-    private void closeAsExpired() {
+    @Override
+    public void onCredentialExpired(Problem problem) {
         Objects.requireNonNull(stream).close();
-        closeWithProblem(new Problem(ErrorCode.UNAUTHORIZED, "The ticket has expired. Reconnect with a new one."));
+        closeWithProblem(problem);
     }
 
     @Override
@@ -275,7 +264,7 @@ final class ConsumerConnection implements StreamSink, StreamListener {
             }
             JsonNode body = RequestJson.parseObject(message);
             SubscriptionKey key = SubscriptionJson.parsePartitionKey(durable.key(), body);
-            if (exchange.getPrincipal().ticketLifetime() != null && !key.equals(durable.key())) {
+            if (exchange.getPrincipal().isTicket() && !key.equals(durable.key())) {
                 throw new ProblemException(
                         ErrorCode.FORBIDDEN, "A ticket can acknowledge only the partition of its stream.");
             }
@@ -295,7 +284,6 @@ final class ConsumerConnection implements StreamSink, StreamListener {
 
     @Override
     public void onClosed() {
-        ticketTimer.cancel();
         Objects.requireNonNull(stream).close();
     }
 

@@ -170,7 +170,8 @@ public final class GatewayRoutes {
         return new StreamFormat(
                 exchange.isWebSocketUpgrade(),
                 parseChoice(exchange, "format", "json", "cloudevents"),
-                parseChoice(exchange, "compression", "none", "zstd"));
+                parseChoice(exchange, "compression", "none", "zstd"),
+                exchange.getPrincipal().redaction());
     }
 
     /** Returns whether the query parameter {@code name} is {@code alternative}. */

@@ -1,6 +1,7 @@
 package io.callswitch.server.gateway;
 
 import io.callswitch.calls.HangupCause;
+import io.callswitch.calls.json.Redaction;
 import io.callswitch.history.CallPage;
 import io.callswitch.history.CallPosition;
 import io.callswitch.history.CallSummary;
@@ -24,7 +25,7 @@ final class HistoryJson {
 
     private HistoryJson() {}
 
-    static JsonArrayResponse.Body<CallSummary> createPageBody(CallPage page) {
+    static JsonArrayResponse.Body<CallSummary> createPageBody(CallPage page, Redaction redaction) {
         Consumer<JsonGenerator> propertyWriter = generator -> {
             CallPosition cursor = page.nextCursor();
             generator.writeBooleanProperty("has_more", cursor != null);
@@ -36,10 +37,10 @@ final class HistoryJson {
                 propertyWriter,
                 "calls",
                 page.calls(),
-                call -> Json.writeObject(generator -> writeCall(generator, call)));
+                call -> Json.writeObject(generator -> writeCall(generator, call, redaction)));
     }
 
-    private static void writeCall(JsonGenerator generator, CallSummary call) {
+    private static void writeCall(JsonGenerator generator, CallSummary call, Redaction redaction) {
         CallSummary.Start start = call.getStart();
         CallSummary.End end = call.getEnd();
         generator.writeStringProperty("call_id", call.getCallId());
@@ -47,9 +48,9 @@ final class HistoryJson {
         writeOptionalString(generator, "tenant", call.getTenant());
         generator.writeStringProperty("interaction_id", call.getInteractionId());
         writeOptionalString(generator, "conference_id", start.conferenceId());
-        writeOptionalString(generator, "caller", call.getCaller());
-        writeOptionalString(generator, "from", start.from());
-        writeOptionalString(generator, "to", start.to());
+        writeOptionalString(generator, "caller", redaction.redactNumber(call.getCaller()));
+        writeOptionalString(generator, "from", redaction.redactNumber(start.from()));
+        writeOptionalString(generator, "to", redaction.redactNumber(start.to()));
         Json.writeStrings(generator, "agent_ids", call.getAgentIds());
         Json.writeStrings(generator, "queues", call.getQueues());
         writeOptionalTime(generator, "started_at", start.timeMicros());
@@ -63,17 +64,17 @@ final class HistoryJson {
         Json.writeStrings(generator, "successors", end.successors());
         generator.writeBooleanProperty("truncated", call.isTruncated());
         generator.writeArrayPropertyStart("legs");
-        call.getParties().forEach(party -> writeParty(generator, party));
+        call.getParties().forEach(party -> writeParty(generator, party, redaction));
         generator.writeEndArray();
     }
 
-    private static void writeParty(JsonGenerator generator, CallSummary.Party party) {
+    private static void writeParty(JsonGenerator generator, CallSummary.Party party, Redaction redaction) {
         Leg leg = party.bill().getLeg();
         generator.writeStartObject();
         generator.writeStringProperty("leg_id", party.legId());
         generator.writeStringProperty("direction", leg.getInbound() ? "inbound" : "outbound");
-        writeOptionalString(generator, "from", leg.getFrom());
-        generator.writeStringProperty("to", leg.getTo());
+        writeOptionalString(generator, "from", redaction.redactNumber(leg.getFrom()));
+        generator.writeStringProperty("to", redaction.redactNumber(leg.getTo()));
         writeOptionalString(generator, "agent_id", leg.getAgentId());
         writeOptionalTime(generator, "created_at", leg.getCreatedAtMicros());
         writeOptionalTime(generator, "answered_at", leg.getAnsweredAtMicros());

@@ -4,6 +4,8 @@ import io.callswitch.history.CallHistory;
 import io.callswitch.history.CallPosition;
 import io.callswitch.history.CallQuery;
 import io.callswitch.history.SearchField;
+import io.callswitch.protocol.ErrorCode;
+import io.callswitch.protocol.ProblemException;
 import io.callswitch.protocol.proto.Scope;
 import io.callswitch.server.http.Exchange;
 import io.callswitch.server.http.Json;
@@ -40,6 +42,11 @@ record HistoryRoutes(CallHistory history, JsonArrayResponse.Factory responses) {
             if (value != null) {
                 values.put(field, value);
             }
+        }
+        if (values.containsKey(SearchField.NUMBER)
+                && exchange.getPrincipal().redaction().hidesNumbers()) {
+            throw new ProblemException(
+                    ErrorCode.FORBIDDEN, "The token redacts numbers, so it cannot search by \"number\".");
         }
         // In a query string, an unescaped plus sign is a space.
         values.computeIfPresent(SearchField.NUMBER, (_, number) -> number.replaceFirst("^ (?=[0-9])", "+"));

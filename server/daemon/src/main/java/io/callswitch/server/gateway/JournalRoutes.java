@@ -1,5 +1,7 @@
 package io.callswitch.server.gateway;
 
+import io.callswitch.calls.json.EventJson;
+import io.callswitch.calls.json.Redaction;
 import io.callswitch.delivery.page.FeedEvent;
 import io.callswitch.delivery.query.CallQueries;
 import io.callswitch.delivery.query.CallQueries.Journal;
@@ -51,7 +53,7 @@ public final class JournalRoutes {
                 .readJournal(exchange.getPathParameter("call_id"));
     }
 
-    private static JsonArrayResponse.Body<FeedEvent> createBody(Journal journal) {
+    private static JsonArrayResponse.Body<FeedEvent> createBody(Journal journal, Redaction redaction) {
         Consumer<JsonGenerator> propertyWriter = generator -> {
             generator.writeBooleanProperty("has_more", journal.hasMore());
             if (journal.hasMore()) {
@@ -62,6 +64,8 @@ public final class JournalRoutes {
             generator.writeBooleanProperty("truncated", journal.truncated());
             Json.writeStrings(generator, "successors", journal.successors());
         };
-        return new JsonArrayResponse.Body<>(propertyWriter, "events", journal.events(), FeedEvent::getJson);
+        EventJson redactor = EventJson.createRedactor(redaction);
+        return new JsonArrayResponse.Body<>(
+                propertyWriter, "events", journal.events(), event -> event.getJson(redactor));
     }
 }

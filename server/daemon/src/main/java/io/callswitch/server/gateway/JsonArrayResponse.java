@@ -1,5 +1,6 @@
 package io.callswitch.server.gateway;
 
+import io.callswitch.calls.json.Redaction;
 import io.callswitch.delivery.query.Lease;
 import io.callswitch.protocol.Result;
 import io.callswitch.runtime.Scheduler;
@@ -11,6 +12,7 @@ import java.io.ByteArrayOutputStream;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -61,23 +63,28 @@ final class JsonArrayResponse<T> implements StreamListener {
     static final class Factory {
         private final Map<Scheduler, ResponseWriter> writers = new ConcurrentHashMap<>();
 
-        /** Returns a callback for any thread. The result of {@code bodyFunction} must depend only on its argument. */
-        <V, T> Consumer<Result<Lease<V>>> createResponder(Exchange exchange, Function<V, Body<T>> bodyFunction) {
+        /** Returns a callback for any thread. The result of {@code bodyFunction} must depend only on its arguments. */
+        <V, T> Consumer<Result<Lease<V>>> createResponder(
+                Exchange exchange, BiFunction<V, Redaction, Body<T>> bodyFunction) {
             ResponseWriter writer = writers.computeIfAbsent(exchange.getScheduler(), ResponseWriter::new);
-            return Responders.createResponder(
-                    exchange,
-                    lease -> new JsonArrayResponse<>(exchange, writer, lease, bodyFunction.apply(lease.value()))
-                            .onWritable());
+            Redaction redaction = exchange.getPrincipal().redaction();
+            return Responders.createResponder(exchange, lease -> {
+                var content = new Content<>(
+                        lease,
+                        new ResponseWriter.PartsKey(lease.value(), redaction),
+                        bodyFunction.apply(lease.value(), redaction));
+                new JsonArrayResponse<>(exchange, writer, content).onWritable();
+            });
         }
     }
 
-    private record Content<T>(Lease<?> lease, Body<T> body) {}
+    private record Content<T>(Lease<?> lease, ResponseWriter.PartsKey key, Body<T> body) {}
 
-    private JsonArrayResponse(Exchange exchange, ResponseWriter writer, Lease<?> lease, Body<T> body) {
+    private JsonArrayResponse(Exchange exchange, ResponseWriter writer, Content<T> content) {
         this.exchange = exchange;
         this.writer = writer;
-        content = new Content<>(lease, body);
-        writer.retainParts(lease.value());
+        this.content = content;
+        writer.retainParts(content.key());
     }
 
     @Override
@@ -98,7 +105,7 @@ final class JsonArrayResponse<T> implements StreamListener {
         if (content == null) {
             return;
         }
-        ResponseWriter.Part part = writer.obtainPart(content.lease().value(), nextIndex, content.body()::renderPart);
+        ResponseWriter.Part part = writer.obtainPart(content.key(), nextIndex, content.body()::renderPart);
         nextIndex = part.endIndex();
         boolean last = nextIndex == content.body().elements().size();
         if (last) {
@@ -121,7 +128,7 @@ final class JsonArrayResponse<T> implements StreamListener {
 
     private void releaseContent() {
         if (content != null) {
-            writer.releaseParts(content.lease().value());
+            writer.releaseParts(content.key());
             content.lease().release().run();
             content = null;
         }

@@ -1,18 +1,20 @@
 package io.callswitch.server.gateway;
 
+import io.callswitch.calls.json.Redaction;
 import io.callswitch.runtime.FairQueue;
 import io.callswitch.runtime.Scheduler;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.IdentityHashMap;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.function.IntFunction;
 
 /**
  * Writes long JSON responses on one delivery thread. Applications take turns within a budget per cycle, so live streams
- * wait for at most that much work. Responses that send the same query result share its rendered parts.
+ * wait for at most that much work. Responses that send the same query result with the same redaction share its rendered parts.
  */
 final class ResponseWriter {
     private static final int BYTES_PER_CYCLE = 1 << 20;
@@ -25,7 +27,7 @@ final class ResponseWriter {
 
     private final Scheduler scheduler;
     private final FairQueue<Runnable> readyResponses = new FairQueue<>();
-    private final IdentityHashMap<Object, SharedParts> partsByResult = new IdentityHashMap<>();
+    private final Map<PartsKey, SharedParts> partsByKey = new HashMap<>();
     private long cachedBytes;
     private long remainingBytes;
     private boolean writeScheduled;
@@ -33,6 +35,20 @@ final class ResponseWriter {
     /** The JSON of the elements before {@code endIndex}, from the end of the previous part. */
     @SuppressWarnings("ArrayRecordComponent") // Instances are never compared.
     record Part(byte[] json, int endIndex) {}
+
+    /** Compares {@code result} by identity, because it can have many thousands of calls. */
+    record PartsKey(Object result, Redaction redaction) {
+        @Override
+        @SuppressWarnings("ReferenceEquality")
+        public boolean equals(Object other) {
+            return other instanceof PartsKey key && key.result == result && key.redaction == redaction;
+        }
+
+        @Override
+        public int hashCode() {
+            return System.identityHashCode(result);
+        }
+    }
 
     private static final class SharedParts {
         final SequencedMap<Integer, Part> partsByStartIndex = new LinkedHashMap<>();
@@ -43,14 +59,14 @@ final class ResponseWriter {
         this.scheduler = scheduler;
     }
 
-    void retainParts(Object result) {
-        partsByResult.computeIfAbsent(result, _ -> new SharedParts()).responseCount++;
+    void retainParts(PartsKey key) {
+        partsByKey.computeIfAbsent(key, _ -> new SharedParts()).responseCount++;
     }
 
-    void releaseParts(Object result) {
-        SharedParts shared = Objects.requireNonNull(partsByResult.get(result));
+    void releaseParts(PartsKey key) {
+        SharedParts shared = Objects.requireNonNull(partsByKey.get(key));
         if (--shared.responseCount == 0) {
-            partsByResult.remove(result);
+            partsByKey.remove(key);
             shared.partsByStartIndex.values().forEach(part -> cachedBytes -= part.json().length);
         }
     }
@@ -64,9 +80,9 @@ final class ResponseWriter {
         }
     }
 
-    /** Returns the part at {@code startIndex} of the retained {@code result}, and charges it to this cycle. */
-    Part obtainPart(Object result, int startIndex, IntFunction<Part> renderer) {
-        SharedParts shared = Objects.requireNonNull(partsByResult.get(result));
+    /** Returns the part at {@code startIndex} of the retained {@code key}, and charges it to this cycle. */
+    Part obtainPart(PartsKey key, int startIndex, IntFunction<Part> renderer) {
+        SharedParts shared = Objects.requireNonNull(partsByKey.get(key));
         Part part = shared.partsByStartIndex.get(startIndex);
         if (part == null) {
             part = renderer.apply(startIndex);
@@ -85,7 +101,7 @@ final class ResponseWriter {
 
     private void evictPart() {
         SharedParts largest = Collections.max(
-                partsByResult.values(), Comparator.comparingInt(shared -> shared.partsByStartIndex.size()));
+                partsByKey.values(), Comparator.comparingInt(shared -> shared.partsByStartIndex.size()));
         cachedBytes -= largest.partsByStartIndex.pollFirstEntry().getValue().json().length;
     }
 

@@ -2,6 +2,7 @@ package io.callswitch.server.gateway;
 
 import io.callswitch.calls.LiveCall;
 import io.callswitch.calls.json.CallJson;
+import io.callswitch.calls.json.Redaction;
 import io.callswitch.delivery.filter.CallSearch;
 import io.callswitch.delivery.query.CallQueries;
 import io.callswitch.feed.proto.Filter;
@@ -41,10 +42,10 @@ record SnapshotRoutes(CallQueries queries, JsonArrayResponse.Factory responses) 
         if (text.length() > MAX_SEARCH_LENGTH) {
             throw Inputs.createInvalidRequest("\"search\" must have at most " + MAX_SEARCH_LENGTH + " characters.");
         }
-        return new CallSearch(text);
+        return new CallSearch(text, exchange.getPrincipal().redaction());
     }
 
-    private static JsonArrayResponse.Body<LiveCall> createBody(CallQueries.Snapshot snapshot) {
+    private static JsonArrayResponse.Body<LiveCall> createBody(CallQueries.Snapshot snapshot, Redaction redaction) {
         return new JsonArrayResponse.Body<>(
                 generator -> {
                     generator.writeNumberProperty("offset", snapshot.offset());
@@ -52,6 +53,6 @@ record SnapshotRoutes(CallQueries queries, JsonArrayResponse.Factory responses) 
                 },
                 "calls",
                 snapshot.calls(),
-                CallJson::renderCall);
+                call -> CallJson.renderCall(call, redaction));
     }
 }

@@ -1,5 +1,7 @@
 package io.callswitch.server.gateway;
 
+import io.callswitch.calls.json.EventJson;
+import io.callswitch.calls.json.Redaction;
 import io.callswitch.delivery.page.FeedEvent;
 import io.callswitch.delivery.page.PageEncoder;
 import io.callswitch.server.http.Json;
@@ -17,19 +19,21 @@ import tools.jackson.core.JsonGenerator;
  *
  * @param compressed whether each write consists of Zstandard frames of server-sent events, which a WebSocket sends as one binary
  *     message
+ * @param redaction is a component, so that streams share framed events only if it is equal
  */
-record StreamFormat(boolean webSocket, boolean cloudEvents, boolean compressed) implements PageEncoder {
+record StreamFormat(boolean webSocket, boolean cloudEvents, boolean compressed, Redaction redaction)
+        implements PageEncoder {
     private static final ScratchBuffer UNCOMPRESSED = new ScratchBuffer();
     private static final ScratchBuffer PAGE = new ScratchBuffer();
 
     /** Returns whether framing only copies the events' JSON, which is cheaper than sharing the result. */
     boolean isPlain() {
-        return !cloudEvents && !compressed;
+        return !cloudEvents && !compressed && redaction == Redaction.NONE;
     }
 
     /** Returns one encoder for all formats whose pages are the same. */
     PageEncoder getPageEncoder() {
-        return isPlain() ? PageEncoder.NONE : new StreamFormat(usesTextFrames(), cloudEvents, compressed);
+        return isPlain() ? PageEncoder.NONE : new StreamFormat(usesTextFrames(), cloudEvents, compressed, redaction);
     }
 
     @Override
@@ -85,13 +89,15 @@ record StreamFormat(boolean webSocket, boolean cloudEvents, boolean compressed) 
     private void writePage(ByteBuf target, List<FeedEvent> events) {
         ByteBuf messages = compressed ? UNCOMPRESSED.getEmptyBuffer() : target;
         var buffer = new MessageBuffer(messages);
+        EventJson redactor = EventJson.createRedactor(redaction);
         for (int index = 0; index < events.size(); index++) {
             FeedEvent event = events.get(index);
-            byte[] json = cloudEvents ? CloudEventJson.renderCloudEvent(event) : event.getJson();
+            byte[] eventJson = event.getJson(redactor);
+            byte[] json = cloudEvents ? CloudEventJson.renderCloudEvent(event, eventJson) : eventJson;
             if (usesTextFrames()) {
                 buffer.addTextFrame(json);
             } else {
-                buffer.addIdField(event.getJson());
+                buffer.addIdField(eventJson);
                 buffer.addDataField(json);
             }
         }

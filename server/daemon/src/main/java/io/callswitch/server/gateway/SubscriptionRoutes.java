@@ -90,7 +90,7 @@ record SubscriptionRoutes(Gateway gateway, CallHistory history, JsonArrayRespons
                         listsAll ? null : application,
                         after,
                         limit,
-                        responses.createResponder(exchange, SubscriptionJson::createPageBody));
+                        responses.createResponder(exchange, (page, _) -> SubscriptionJson.createPageBody(page)));
     }
 
     private void putSubscription(Exchange exchange) {

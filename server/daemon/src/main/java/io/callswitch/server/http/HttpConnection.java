@@ -28,7 +28,6 @@ import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseEncoder;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpVersion;
-import io.netty.handler.codec.http.websocketx.WebSocketCloseStatus;
 import io.netty.util.NetUtil;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -43,8 +42,6 @@ import org.slf4j.LoggerFactory;
 /** One client connection until it becomes a stream. It runs one request at a time, so responses stay in order. */
 final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> {
     private static final Logger LOGGER = LoggerFactory.getLogger(HttpConnection.class);
-    private static final WebSocketCloseStatus TOKEN_REVOKED =
-            new WebSocketCloseStatus(WebSocketCloseStatus.POLICY_VIOLATION.code(), "The token was revoked.");
     private static final int MIN_RETRY_MILLIS = 250;
     private static final int MAX_RETRY_MILLIS = 1000;
     /** Smaller responses are bounded by the limit on connections. */
@@ -279,11 +276,10 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
             pipeline.addLast(new StreamInputHandler(stream, listener, scheduler));
             stream.setReading(true);
         }
-        TokenAuthenticator tokens = dispatcher.access().tokens();
-        Runnable onRevoked = () -> scheduler.execute(() -> stream.abortWithStatus(TOKEN_REVOKED));
-        tokens.addRevocationListener(principal.tokenId(), onRevoked);
+        var watch = new CredentialWatch(dispatcher.access().tokens(), principal, scheduler, stream, listener);
+        watch.start();
         channel.closeFuture().addListener(_ -> {
-            tokens.removeRevocationListener(onRevoked);
+            watch.stop();
             stream.notifyClosed();
         });
         return stream;

@@ -2,6 +2,7 @@ package io.callswitch.server.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.callswitch.calls.json.Redaction;
 import io.callswitch.transport.EventLoopScheduler;
 import java.util.ArrayList;
 import java.util.List;
@@ -15,7 +16,7 @@ class ResponseWriterTest {
     private final CompletableFuture<Boolean> finished = new CompletableFuture<>();
     private final EventLoopScheduler scheduler = EventLoopScheduler.start("delivery", finished::completeExceptionally);
     private final ResponseWriter writer = new ResponseWriter(scheduler);
-    private final Object result = new Object();
+    private final ResponseWriter.PartsKey result = new ResponseWriter.PartsKey(new Object(), Redaction.NONE);
     private int renderCount;
 
     @AfterEach
@@ -37,6 +38,16 @@ class ResponseWriterTest {
         assertThat(renderCount).isEqualTo(40);
         obtainPart(7);
         assertThat(renderCount).isEqualTo(41);
+    }
+
+    @Test
+    void sharesNoPartBetweenRedactions() {
+        var redacted = new ResponseWriter.PartsKey(result.result(), Redaction.NUMBERS);
+        List.of(result, result, redacted).forEach(writer::retainParts);
+        obtainPart(0);
+
+        var part = new ResponseWriter.Part(new byte[0], 1);
+        assertThat(writer.obtainPart(redacted, 0, _ -> part)).isSameAs(part);
     }
 
     @Test

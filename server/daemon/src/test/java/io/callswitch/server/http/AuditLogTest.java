@@ -7,6 +7,7 @@ import static org.awaitility.Awaitility.await;
 
 import ch.qos.logback.classic.LoggerContext;
 import ch.qos.logback.classic.util.ContextInitializer;
+import io.callswitch.calls.json.Redaction;
 import io.callswitch.server.auth.Principal;
 import io.callswitch.server.monitoring.Logging;
 import io.netty.handler.codec.http.DefaultFullHttpRequest;
@@ -41,7 +42,7 @@ class AuditLogTest {
         System.setErr(new PrintStream(output, true, UTF_8));
         Logging.startJsonLog("node", Level.INFO);
         var request = Request.decode(new DefaultFullHttpRequest(HttpVersion.HTTP_1_0, HttpMethod.POST, "/v1/tokens"));
-        var principal = new Principal("operator", "token", Set.of(), null);
+        var principal = new Principal("operator", "token", Set.of(), Redaction.NONE, null, false);
         var acceptedCount = new AtomicInteger();
 
         Throwable refusal;

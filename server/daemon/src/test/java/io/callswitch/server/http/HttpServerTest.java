@@ -39,6 +39,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Objects;
 import java.util.Scanner;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
@@ -47,6 +48,8 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -79,6 +82,7 @@ class HttpServerTest {
     private final EventLoopScheduler scheduler = EventLoopScheduler.start("http", fatalErrors::add);
     private final TokenRegistry registry = new TokenRegistry();
     private final AtomicLong clockOffsetNanos = new AtomicLong();
+    private final AtomicReference<@Nullable Instant> fixedTime = new AtomicReference<>();
     private final ApplicationQuotas quotas =
             new ApplicationQuotas(MAX_CONNECTIONS, 1, MAX_REQUESTS_PER_SECOND, clockOffsetNanos::get);
     private final AtomicInteger openStreamCount = new AtomicInteger();
@@ -91,9 +95,9 @@ class HttpServerTest {
         registry.setTokens(List.of(
                 TokenRegistry.createRecord("admin", "operator", Principal.ALL_SCOPES, 0),
                 TokenRegistry.createRecord("reader", "crm", List.of(Scope.EVENTS), 0)));
-        var tokens = new TokenAuthenticator(registry);
-        var tickets =
-                new Tickets(() -> List.of("secret"), tokens, () -> Instant.now().plusNanos(clockOffsetNanos.get()));
+        var tokens =
+                new TokenAuthenticator(registry, () -> Objects.requireNonNullElseGet(fixedTime.get(), Instant::now));
+        var tickets = new Tickets(() -> List.of("secret"), tokens);
         var router = new Router();
         new TicketRoutes(tickets).register(router);
         scheduler
@@ -275,7 +279,7 @@ class HttpServerTest {
 
     @Test
     void issuesATicketByTheClockThatChecksIt() throws IOException {
-        clockOffsetNanos.set(Duration.ofMinutes(10).toNanos());
+        fixedTime.set(Instant.now().plus(Duration.ofMinutes(10)));
         String issued = sendRequest("POST /v1/tickets", ADMIN, "{\"path\":\"/v1/names/a\"}");
         String path = issued.replaceAll("(?s).*\"path\":\"([^\"]+)\".*", "$1");
         assertThat(sendRequest("GET " + path, "", "")).startsWith("HTTP/1.1 200");
@@ -379,6 +383,23 @@ class HttpServerTest {
         }
     }
 
+    @Test
+    void endsAnExpiredStreamWhoseClientStaysConnected() throws IOException {
+        // The clock stands still until the stream is open.
+        fixedTime.set(Instant.EPOCH);
+        registry.setTokens(List.of(TokenRegistry.createRecord("reader", "crm", List.of(Scope.EVENTS), 0).toBuilder()
+                .setExpiresAtMicros(100_000)
+                .build()));
+        try (Socket _ = openSocket(formatRequest("GET /v1/stream", READER, ""))) {
+            await().until(() -> openStreamCount.get() == 1);
+            fixedTime.set(Instant.ofEpochMilli(100));
+            await().until(() -> openStreamCount.get() == 0);
+        }
+        assertThat(sendRequest("GET /v1/stream", READER, ""))
+                .startsWith("HTTP/1.1 401")
+                .contains("token expired at");
+    }
+
     /** The frames are a close, a binary message and invalid UTF-8. */
     @ParameterizedTest
     @ValueSource(strings = {"888000000000", "828000000000", "818100000000ff"})
@@ -479,7 +500,7 @@ class HttpServerTest {
         assertThat(sendRequest("GET " + path, "", ""))
                 .startsWith("HTTP/1.1 401")
                 .contains("revoked");
-        clockOffsetNanos.set(Duration.ofMinutes(6).toNanos());
+        fixedTime.set(Instant.now().plus(Duration.ofMinutes(6)));
         assertThat(sendRequest("GET " + path, "", ""))
                 .startsWith("HTTP/1.1 401")
                 .contains("expired");
@@ -487,7 +508,7 @@ class HttpServerTest {
 
     @Test
     void limitsTheRequestRateOfOneApplication() throws IOException {
-        Principal reader = new TokenAuthenticator(registry).authenticateHeader("Bearer reader");
+        Principal reader = new TokenAuthenticator(registry, Instant::now).authenticateHeader("Bearer reader");
         for (int count = 0; count < MAX_REQUESTS_PER_SECOND; count++) {
             quotas.acquireRequest(reader);
         }

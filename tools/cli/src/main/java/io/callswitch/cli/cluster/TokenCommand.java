@@ -3,7 +3,11 @@ package io.callswitch.cli.cluster;
 import io.callswitch.cli.support.ConnectionOptions;
 import io.callswitch.cli.support.Output;
 import io.callswitch.client.CallswitchClient;
+import io.callswitch.client.model.TokenOptions;
+import java.time.Instant;
 import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -29,11 +33,28 @@ public final class TokenCommand {
                             paramLabel = "SCOPE",
                             description = "Any of events, commands, trunk, admin and metrics.")
                     List<String> scopes,
+            @Option(
+                            names = "--redact",
+                            split = ",",
+                            paramLabel = "POLICY",
+                            description = "What the token cannot read or search: numbers, content or both.")
+                    @Nullable
+                    List<String> redact,
+            @Option(
+                            names = "--expires-at",
+                            paramLabel = "TIME",
+                            description = "When the token stops working, such as 2027-02-01T00:00:00Z.")
+                    @Nullable
+                    Instant expiresAt,
             @Mixin ConnectionOptions connection,
             @Mixin Output output) {
         try (CallswitchClient client = connection.createClient()) {
-            JsonNode result =
-                    client.getAdministration().createToken(application, scopes).join();
+            JsonNode result = client.getAdministration()
+                    .createToken(
+                            application,
+                            scopes,
+                            new TokenOptions(Objects.requireNonNullElse(redact, List.of()), expiresAt))
+                    .join();
             output.printResult(result, result.path("token").asString());
         }
     }
@@ -46,8 +67,8 @@ public final class TokenCommand {
                 output.printLine(result.toString());
             } else {
                 output.printTable(
-                        List.of("TOKEN ID", "APPLICATION", "SCOPES", "CREATED"),
-                        List.of("token_id", "application", "scopes", "created_at"),
+                        List.of("TOKEN ID", "APPLICATION", "SCOPES", "CREATED", "REDACT", "EXPIRES"),
+                        List.of("token_id", "application", "scopes", "created_at", "redact", "expires_at"),
                         result.path("tokens"));
             }
         }
