@@ -6,10 +6,6 @@ import { createClient, getGatewayUrls } from "../support/client.js";
 
 const [agentId, port = "7480"] = process.argv.slice(2);
 if (!agentId) throw new Error("Usage: main.ts AGENT_ID [PORT]");
-if (agentId.includes(",")) {
-  console.error("AGENT_ID has a comma, which the filter of a browser's ticket cannot match.");
-  process.exit(2);
-}
 
 // The page retries, and can report an outage only after a request has failed.
 const REQUEST_OPTIONS = { timeoutMs: 3000, attemptTimeoutMs: 1000 };
@@ -28,6 +24,10 @@ const ROUTES: Record<string, [contentType: string, getBody: () => Promise<string
       formatJson({ agentId, urls: getGatewayUrls(), snapshot: await client.getSnapshot(filter, REQUEST_OPTIONS) }),
   ],
   "POST /ticket": ["text/plain", async () => (await client.createTicket(filter, REQUEST_OPTIONS)).path],
+  "POST /command-ticket": [
+    "text/plain",
+    async () => (await client.createCommandTicket(agentId, ["hangup"], REQUEST_OPTIONS)).ticket,
+  ],
 };
 
 const server = createServer((request, response) => {

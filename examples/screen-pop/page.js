@@ -1,13 +1,25 @@
 /** @import { CallContext, CallEvent, Snapshot } from "@callswitch/sdk" */
-import { CallswitchError, consumeWithTickets, ExactNumber, formatJson, parseJson } from "@callswitch/sdk";
+import {
+  CallswitchError,
+  consumeWithTickets,
+  ExactNumber,
+  formatJson,
+  parseJson,
+  TicketCommandClient,
+} from "@callswitch/sdk";
 
 /** @typedef {{callId: string, state: string} & Pick<CallContext, "caller" | "queue" | "attributes">} Card */
 
 /** @type {Map<string, Card>} By the id of the agent's leg, which joins and splits do not change. */
 const cards = new Map();
 let agentId = "";
+/** @type {TicketCommandClient | undefined} */
+let commands;
 
 addEventListener("error", (event) => showStatus(`Stopped: ${event.message}`));
+addEventListener("click", ({ target }) => {
+  if (target instanceof HTMLButtonElement) void hangUpLeg(target.value);
+});
 
 for (;;) {
   // The SDK resumes the stream by itself. A new snapshot is needed only if its offset expires.
@@ -25,6 +37,7 @@ async function followEvents() {
     parseJson(await fetchSession())
   );
   agentId = session.agentId;
+  commands ??= new TicketCommandClient({ urls: session.urls, getTicket: () => fetchText("POST", "/command-ticket") });
   for (const call of session.snapshot.calls) storeCall(call.call_id, call);
   showCards();
   await consumeWithTickets(handleEvent, {
@@ -34,6 +47,16 @@ async function followEvents() {
     onConnected: () => showStatus(`Connected as ${agentId}`),
     onRetry: (error) => showStatus(`Reconnecting: ${error.message}`),
   }).done;
+}
+
+/** @param {string} legId */
+async function hangUpLeg(legId) {
+  const card = cards.get(legId);
+  try {
+    if (card) await commands?.sendCommand(card.callId, { type: "hangup", leg_id: legId });
+  } catch (error) {
+    showStatus(`Not hung up: ${/** @type {Error} */ (error).message}`);
+  }
 }
 
 function waitForRetry() {
@@ -106,7 +129,7 @@ function findCards(callId) {
 
 function showCards() {
   const main = /** @type {HTMLElement} */ (document.querySelector("main"));
-  updateChildren(main, [...cards.values()].map(renderCard));
+  updateChildren(main, [...cards].map(renderCard));
 }
 
 /**
@@ -118,14 +141,15 @@ function updateChildren(parent, children) {
   children.forEach((child, index) => {
     const current = parent.childNodes[index];
     if (!current) parent.appendChild(child);
-    else if (current instanceof Element) updateChildren(current, [...child.childNodes]);
+    else if (current instanceof Element && !(current instanceof HTMLButtonElement))
+      updateChildren(current, [...child.childNodes]);
     else if (!current.isEqualNode(child)) current.replaceWith(child);
   });
   while (parent.childNodes.length > children.length) parent.lastChild?.remove();
 }
 
-/** @param {Card} card */
-function renderCard({ caller = "Unknown caller", queue = "no queue", state, attributes }) {
+/** @param {[legId: string, card: Card]} entry */
+function renderCard([legId, { caller = "Unknown caller", queue = "no queue", state, attributes }]) {
   const items = Object.entries(attributes)
     .filter(([, value]) => value !== null)
     .map(([key, value]) => createElement("li", `${key}: ${formatValue(value)}`));
@@ -134,6 +158,7 @@ function renderCard({ caller = "Unknown caller", queue = "no queue", state, attr
     createElement("h2", caller),
     createElement("p", `${queue}, ${state}`),
     createElement("ul", ...items),
+    createElement("p", Object.assign(createElement("button", "Hang up"), { value: legId })),
   );
 }
 

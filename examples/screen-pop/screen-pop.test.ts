@@ -173,9 +173,27 @@ test("replaces or removes the cards of a resynchronized call", async (context) =
   assert.deepEqual((await page.locator("h2").allTextContents()).sort(), [calls[2]!.caller, calls[3]!.caller].sort());
 });
 
-test("it refuses an agent id with a comma at its start", async () => {
-  await assert.rejects(
-    startExample("screen-pop", ["Lovelace, Ada", "0"]).waitForOutput(/Open/),
-    /status 2:\nAGENT_ID has a comma/,
-  );
+test("an agent whose id has a comma sees only its calls, and hangs up the one that it selects", async (context) => {
+  const browser = await launchChromium();
+  context.after(() => browser.close());
+  const page = await browser.newPage();
+  await page.goto(await startExample("screen-pop", ["Lovelace, Ada", "0"]).waitForOutput(/http:\S+\d\//));
+  await page.getByText("Connected as Lovelace, Ada").waitFor();
+  for (const [name, agent_id] of Object.entries({
+    other: "Lovelace",
+    first: "Lovelace, Ada",
+    second: "Lovelace, Ada",
+  })) {
+    await client.createCall({ type: "originate", to: "2041", agent_id, attributes: { name } });
+    if (name !== "other") await page.getByText(`name: ${name}`).waitFor();
+  }
+  assert.equal(await page.locator("article").count(), 2);
+
+  // The second card takes the elements of the first.
+  for (const name of ["first", "second"]) {
+    const card = page.locator("article", { hasText: `name: ${name}` });
+    await card.getByRole("button", { name: "Hang up" }).click();
+    await card.waitFor({ state: "detached" });
+  }
+  assert.equal((await client.getSnapshot({ agent_ids: ["Lovelace"] })).call_count, 1);
 });

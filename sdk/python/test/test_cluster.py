@@ -166,6 +166,21 @@ class ClusterTest(SdkTest):
         self.assertEqual(offsets[0], journal.events[0]["offset"])
         self.assertEqual(await wait_until("the history has the call", find_call_ids), [call["call_id"]])
 
+    async def test_tickets_read_and_control_an_agent_whose_id_has_a_comma(self):
+        agent_id = f"{self.name}, Ada"
+        call = await self.client.create_call({"type": "incoming", "to": "1", "trunk": "manual", "agent_id": agent_id})
+        read_ticket = await self.client.create_ticket({"agent_ids": [agent_id]}, "snapshot")
+        command_ticket = await self.client.create_command_ticket(agent_id, ["hangup"])
+
+        async def find_calls():
+            return (await self.client.send_request("GET", read_ticket["path"]))["calls"]
+
+        calls = await wait_until("the call is published", find_calls)
+        self.assertEqual([found["call_id"] for found in calls], [call["call_id"]])
+        async with Client(URLS, command_ticket["ticket"]) as page:
+            await page.send_command(call["call_id"], {"type": "hangup"})
+        self.assertEqual((await self.client.get_call(call["call_id"]))["status"], "ended")
+
     async def test_example_of_manual_runs(self):
         manual = (ROOT_DIRECTORY / "docs/applications/python-sdk.md").read_text()
         source = manual.split("```python")[1].partition("```")[0]

@@ -123,7 +123,6 @@ class InputTest(SdkTest):
             ("percent-encoded", lambda: client.send_request("GET", "/a b")),
             ("'queue'", lambda: client.get_snapshot({"queue": ["a"]})),
             ("must be a list", lambda: client.get_snapshot({"queues": "sales"})),
-            ("comma", lambda: client.get_snapshot({"queues": ["a,b"]})),
             ("concurrency", lambda: client.consume_events(handler, concurrency=0)),
             ("standby", lambda: client.consume_events(handler, standby=True)),
             ("after_offset", lambda: client.consume_subscription("a", handler, after_offset="5")),

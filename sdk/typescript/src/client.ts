@@ -239,6 +239,16 @@ export class CallswitchClient {
     return this.sendRequest("POST", "/v1/tickets", body, { ...options, idempotent: true });
   }
 
+  /** Returns a ticket with which a browser sends `commands` to the calls in which `agentId` has a leg. See `TicketCommandClient`. */
+  async createCommandTicket(
+    agentId: string,
+    commands: api.CommandTicketRequest["commands"],
+    options?: RequestOptions & { ttlSeconds?: number },
+  ): Promise<api.Ticket> {
+    const body: api.CommandTicketRequest = { agent_id: agentId, commands, ttl_seconds: options?.ttlSeconds };
+    return this.sendRequest("POST", "/v1/tickets", body, { ...options, idempotent: true });
+  }
+
   /**
    * Passes each event of an existing subscription to `handler`, and acknowledges it after `handler` succeeds. Different
    * partitions call `handler` concurrently.

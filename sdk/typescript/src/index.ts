@@ -13,4 +13,5 @@ export { consumeWithTickets, type TicketConsumerOptions } from "./consumer/ticke
 export { CallswitchError } from "./errors.js";
 export type * from "./generated/schemas.js";
 export { ExactNumber, formatJson, parseJson } from "./json.js";
+export { TicketCommandClient, type TicketCommandOptions } from "./ticket-commands.js";
 export type { RequestOptions } from "./transport/retries.js";

@@ -118,7 +118,6 @@ test("ids and filter values stay text", async (context) => {
   assert.deepEqual([...requests[1]!.url.searchParams], [["queues", "r&d=1 +é,sales"]]);
   await assert.rejects(client.createTicket({ agent_ids: [] }), /filter.agent_ids is empty/);
   await assert.rejects(client.getJournal(".."), /not a valid id/);
-  await assert.rejects(client.createTicket({ agent_ids: ["a1,a2"] }), /filter.agent_ids has a value with a comma/);
   await assert.rejects(client.createTicket({ agentIds: ["a1"] } as Filter), /filter.agentIds is unknown/);
 });
 

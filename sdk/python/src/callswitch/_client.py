@@ -7,7 +7,7 @@ from dataclasses import dataclass
 from datetime import datetime
 from functools import partial
 from time import monotonic
-from typing import Any, Self, Unpack, cast
+from typing import Any, Literal, Self, Unpack, cast
 
 from callswitch import types
 from callswitch._consumer import Consumer
@@ -203,6 +203,27 @@ class Client:
                 raise
             return existing
 
+    async def create_ticket(
+        self,
+        filter: types.Filter,
+        resource: Literal["events", "snapshot"] = "events",
+        ttl_seconds: int = 300,
+        **options: Unpack[RequestOptions],
+    ) -> types.Ticket:
+        """Returns a ticket whose `path` lets a browser read what matches `filter`."""
+        for field, values in filter.items():
+            if not values:
+                raise ValueError(f"filter[{field!r}] is empty, so the ticket would allow every value")
+        body = {"path": append_filter(f"/v1/{resource}", filter), "ttl_seconds": ttl_seconds}
+        return await self._request_ticket(body, options)
+
+    async def create_command_ticket(
+        self, agent_id: str, commands: Sequence[str], ttl_seconds: int = 300, **options: Unpack[RequestOptions]
+    ) -> types.Ticket:
+        """Returns a ticket with which a browser sends the types `commands` to the calls of `agent_id`."""
+        body = {"agent_id": agent_id, "commands": commands, "ttl_seconds": ttl_seconds}
+        return await self._request_ticket(body, options)
+
     def consume_subscription(
         self, name: str, handler: EventHandler, **options: Unpack[SubscriptionOptions]
     ) -> Consumer:
@@ -234,6 +255,13 @@ class Client:
             return await self._requests.send_request(
                 self._gateways, method, path, body, idempotent=method in ("GET", "PUT"), **options
             )
+
+    async def _request_ticket(self, body: object, options: RequestOptions) -> types.Ticket:
+        with self._count_request():
+            ticket = await self._requests.send_request(
+                self._gateways, "POST", "/v1/tickets", body, idempotent=True, **options
+            )
+        return cast(types.Ticket, ticket)
 
     async def _send_subscription_request(
         self, method: str, name: str, suffix: str, body: object, options: RequestOptions

@@ -3,6 +3,7 @@ from datetime import datetime
 from typing import Literal, cast
 from urllib.parse import quote, urlencode
 
+from callswitch._json import format_json
 from callswitch.types import Filter
 
 
@@ -27,8 +28,9 @@ def append_filter(path: str, event_filter: Filter) -> str:
             raise ValueError(f"filter has the unknown field {field!r}. Use {', '.join(Filter.__annotations__)}")
         if isinstance(values, str):
             raise TypeError(f"filter[{field!r}] must be a list, not the string {values!r}")
-        if any("," in value for value in values):
-            raise ValueError(f"filter[{field!r}] has a value with a comma, which only a subscription can match")
+    # A gateway splits a field's own parameter at commas.
+    if any("," in value for values in values_by_field.values() for value in values):
+        return append_query(path, {"filter": format_json(values_by_field)})
     return append_query(path, {field: ",".join(values) for field, values in values_by_field.items() if values})
 
 

@@ -27,14 +27,14 @@ const FILTER_FIELDS: string[] = [
 /** Throws for a filter that a gateway would read as a wider one. */
 export function appendFilter(path: string, filter: Filter): string {
   const parameters: Record<string, string> = {};
+  let hasComma = false;
   for (const [field, values = []] of Object.entries(filter)) {
     if (!FILTER_FIELDS.includes(field)) {
       throw new TypeError(`filter.${field} is unknown. The fields are ${FILTER_FIELDS.join(", ")}`);
     }
-    if (values.some((value) => value.includes(","))) {
-      throw new TypeError(`filter.${field} has a value with a comma, which only a subscription's filter can match`);
-    }
+    hasComma ||= values.some((value) => value.includes(","));
     if (values.length > 0) parameters[field] = values.join(",");
   }
-  return appendQuery(path, parameters);
+  // A gateway splits a field's own parameter at commas.
+  return appendQuery(path, hasComma ? { filter: JSON.stringify(filter) } : parameters);
 }

@@ -124,7 +124,7 @@ components:
     gateway: {description: A gateway's host and port., default: '127.0.0.1:7407'}
   securitySchemes:
     token: {type: http, scheme: bearer}
-    ticket: {type: httpApiKey, in: query, name: ticket, description: Not for the command socket.}
+    ticket: {type: httpApiKey, in: query, name: ticket, description: "A read ticket for a stream, or a command ticket for the command socket."}
   messages:
     event:
       payload: {$ref: '#/components/schemas/CallEvent'}

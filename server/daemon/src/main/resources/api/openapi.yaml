@@ -69,7 +69,7 @@ paths:
       operationId: getCall
       summary: Read a call
       tags: [calls]
-      security: [{token: [events]}, {token: [commands]}, {token: [trunk]}, {token: [admin]}]
+      security: [{token: [events]}, {token: [commands]}, {token: [trunk]}, {token: [admin]}, {ticket: []}]
       responses:
         '200':
           description: The current state of the call.
@@ -82,7 +82,7 @@ paths:
       operationId: sendCommand
       summary: Send a command
       tags: [calls]
-      security: [{token: [commands]}]
+      security: [{token: [commands]}, {commandTicket: []}]
       parameters:
         - $ref: '#/components/parameters/idempotency_key'
       requestBody:
@@ -114,7 +114,7 @@ paths:
       operationId: openCommandSocket
       summary: Pipeline commands and signals over a WebSocket
       tags: [calls]
-      security: [{token: [commands]}, {token: [trunk]}]
+      security: [{token: [commands]}, {token: [trunk]}, {commandTicket: []}]
       responses:
         '101': {$ref: '#/components/responses/WebSocket'}
         default: {$ref: '#/components/responses/Problem'}
@@ -171,6 +171,7 @@ paths:
         - $ref: '#/components/parameters/queues'
         - $ref: '#/components/parameters/call_ids'
         - $ref: '#/components/parameters/interaction_ids'
+        - $ref: '#/components/parameters/filter'
       responses:
         '101': {$ref: '#/components/responses/WebSocket'}
         '200': {$ref: '#/components/responses/EventStream'}
@@ -186,6 +187,7 @@ paths:
         - $ref: '#/components/parameters/queues'
         - $ref: '#/components/parameters/call_ids'
         - $ref: '#/components/parameters/interaction_ids'
+        - $ref: '#/components/parameters/filter'
         - $ref: '#/components/parameters/search'
         - $ref: '#/components/parameters/snapshot_limit'
       responses:
@@ -198,10 +200,13 @@ paths:
       operationId: createTicket
       summary: Create a short-lived credential for a browser
       tags: [events]
-      security: [{token: [events]}]
+      security: [{token: [events]}, {token: [commands]}]
       requestBody:
         required: true
-        content: {application/json: {schema: {$ref: '#/components/schemas/TicketRequest'}}}
+        content:
+          application/json:
+            schema:
+              oneOf: [{$ref: '#/components/schemas/TicketRequest'}, {$ref: '#/components/schemas/CommandTicketRequest'}]
       responses:
         '200':
           description: The ticket.
@@ -212,7 +217,7 @@ paths:
       operationId: listSubscriptions
       summary: List subscriptions
       tags: [subscriptions]
-      security: [{token: [events]}, {token: [admin]}]
+      security: [{token: [events]}, {token: [admin]}, {ticket: []}]
       parameters:
         - $ref: '#/components/parameters/application'
         - $ref: '#/components/parameters/after'
@@ -241,7 +246,7 @@ paths:
       operationId: getSubscription
       summary: Read a cursor and its lag
       tags: [subscriptions]
-      security: [{token: [events]}, {token: [admin]}]
+      security: [{token: [events]}, {token: [admin]}, {ticket: []}]
       parameters:
         - $ref: '#/components/parameters/application'
       responses:
@@ -365,7 +370,7 @@ paths:
       operationId: getCluster
       summary: Read the cluster's status
       tags: [administration]
-      security: [{token: []}]
+      security: [{token: []}, {ticket: []}]
       responses:
         '200':
           description: The status as this node sees it.
@@ -756,6 +761,11 @@ components:
       in: query
       name: ticket
       description: A ticket from `POST /v1/tickets`, which is valid for one path and filter.
+    commandTicket:
+      type: apiKey
+      in: query
+      name: ticket
+      description: A ticket from `POST /v1/tickets` for listed commands to one agent's calls. It may also be sent as a bearer token.
   responses:
     Problem:
       description: An error. Its `outcome` says whether the request may have taken effect.
@@ -879,6 +889,11 @@ components:
       in: query
       description: Agents of the call, including one who leaves in the event.
       schema: {$ref: '#/components/schemas/Names'}
+    filter:
+      name: filter
+      in: query
+      description: A `Filter` as JSON, in place of its fields' parameters. Its values may have commas.
+      schema: {type: string}
     queues:
       name: queues
       in: query

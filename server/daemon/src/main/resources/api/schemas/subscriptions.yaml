@@ -245,14 +245,26 @@ ControlMessage:
     - $ref: '#/components/schemas/AckedMessage'
     - $ref: '#/components/schemas/ErrorMessage'
 TicketRequest:
-  description: '`path` is a percent-encoded path and query, such as `/v1/events?agent_ids=a17`.'
+  description: '`path` is a percent-encoded path and query, such as `/v1/events?agent_ids=a17`, of an operation that accepts a `ticket`. It needs the `events` scope.'
   type: object
   required: [path]
   properties:
     path: {type: string}
     ttl_seconds: {type: integer, minimum: 1, maximum: 3600, default: 300}
+CommandTicketRequest:
+  description: Allows `commands` on the calls in which `agent_id` has a leg. It needs the `commands` scope.
+  type: object
+  required: [agent_id, commands]
+  properties:
+    agent_id: {$ref: '#/components/schemas/Name'}
+    commands:
+      description: Types of `Command`, other than `set_fallback`.
+      type: array
+      minItems: 1
+      items: {type: string}
+    ttl_seconds: {type: integer, minimum: 1, maximum: 3600, default: 300}
 Ticket:
-  description: '`path` includes the ticket, so a browser can get it from any gateway with no token.'
+  description: '`path` includes the ticket, so a browser can get it from any gateway with no token. For a command ticket, it is that of the command socket.'
   type: object
   required: [ticket, path, expires_at]
   properties:

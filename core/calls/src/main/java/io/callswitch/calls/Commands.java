@@ -1,8 +1,11 @@
 package io.callswitch.calls;
 
 import io.callswitch.calls.encoding.CommandCodec;
+import io.callswitch.protocol.ErrorCode;
+import io.callswitch.protocol.Problem;
 import io.callswitch.protocol.proto.Command;
 import io.callswitch.protocol.wire.WireWriter;
+import org.jspecify.annotations.Nullable;
 
 /** The properties of a command that routing and de-duplication need. */
 public final class Commands {
@@ -18,12 +21,23 @@ public final class Commands {
         return !command.getOtherCallId().isEmpty();
     }
 
+    /** Returns the rejection of a ticket's command if {@code call} is active and has no leg of the ticket's agent. */
+    public static @Nullable Problem checkSenderAgent(Command command, WireCall call) {
+        String agentId = command.getSenderAgentId();
+        return agentId.isEmpty() || !call.isActive() || call.getAgentIds().contains(agentId)
+                ? null
+                : new Problem(
+                        ErrorCode.FORBIDDEN,
+                        "Call " + call.getCallId() + " has no leg of the ticket's agent, " + agentId + ".");
+    }
+
     /** Returns whether an owner of release 0.3.0 would ignore a part of {@code command}. */
     public static boolean needsFormat4(Command command) {
         return command.getHeadersCount() > 0
                 || !command.getLegMedia().isEmpty()
                 || command.hasFallback()
                 || command.getLoop()
+                || !command.getSenderAgentId().isEmpty()
                 || command.getType() == Command.Type.SET_FALLBACK;
     }
 

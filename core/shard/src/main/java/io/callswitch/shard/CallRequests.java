@@ -82,9 +82,10 @@ public final class CallRequests {
     /** Runs a command whose request another thread has prepared. */
     public void submitCommand(ShardRequest request, Consumer<Result<CommandResult>> callback) {
         if (!formats.canWriteFormat4() && Commands.needsFormat4(request.getCommand())) {
-            callback.accept(Result.ofError(
-                    ErrorCode.UNAVAILABLE,
-                    "headers, media, fallback and loop need every node and trunk to run release 0.4.0."));
+            callback.accept(
+                    Result.ofError(
+                            ErrorCode.UNAVAILABLE,
+                            "headers, media, fallback, loop and command tickets need every node and trunk to run release 0.4.0."));
             return;
         }
         submitRequest(

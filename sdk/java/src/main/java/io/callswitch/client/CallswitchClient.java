@@ -198,6 +198,10 @@ public final class CallswitchClient implements AutoCloseable {
         return new Subscriptions(this);
     }
 
+    public Tickets getTickets() {
+        return new Tickets(this);
+    }
+
     public Administration getAdministration() {
         return new Administration(this, requests, settings);
     }

@@ -252,7 +252,7 @@ final class NodeServer implements AutoCloseable {
                         new TokenRestrictions(access.tokens()::getTime, canWriteFormat4))
                 .register(router);
         bootstrapRoutes.register(router);
-        new TicketRoutes(access.tickets()).register(router);
+        new TicketRoutes(access.tickets(), canWriteFormat4).register(router);
         new HealthRoutes(
                         core,
                         () -> isWarm() && node.isReady(),

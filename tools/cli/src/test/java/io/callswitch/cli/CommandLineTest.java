@@ -5,10 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.sun.net.httpserver.HttpServer;
+import io.callswitch.client.CallswitchClient;
+import io.callswitch.client.model.Filter;
+import io.callswitch.client.model.Ticket;
 import io.callswitch.controller.proto.ControllerState;
 import io.callswitch.controller.proto.SettingValue;
 import io.callswitch.launcher.ClusterFile;
 import io.callswitch.runtime.Messages;
+import io.callswitch.server.config.NodeRole;
 import io.callswitch.storage.StorageSettings;
 import io.callswitch.storage.WalStorage;
 import io.callswitch.testkit.PortRange;
@@ -270,6 +274,36 @@ class CommandLineTest {
 
         assertThat(runCommand("token", "list").output())
                 .containsPattern("wallboard .* numbers,content +2999-01-01T00:00:00Z");
+    }
+
+    @Test
+    void issuesTicketsWithTheJavaSdkForAnAgentWhoseIdHasAComma() throws IOException {
+        var cluster = ClusterFile.read(clusterFile);
+        var filter = Filter.ALL.withAgentIds("Lovelace, Ada");
+        String callId = runJsonCommand("call", "originate", "to=1", "trunk=manual", "agent_id=Lovelace, Ada")
+                .get("call_id")
+                .asString();
+        try (var server = CallswitchClient.builder()
+                .gatewayUrls(cluster.getUris(NodeRole.GATEWAY))
+                .token(cluster.token())
+                .build()) {
+            String path = server.getTickets()
+                    .createSnapshotTicket(filter, TIMEOUT)
+                    .join()
+                    .path();
+            await().atMost(TIMEOUT)
+                    .until(() -> server.sendGatewayRequest("GET", path, null)
+                            .join()
+                            .toString()
+                            .contains(callId));
+            Ticket ticket = server.getTickets()
+                    .createCommandTicket("Lovelace, Ada", List.of("hangup"), TIMEOUT)
+                    .join();
+
+            runJsonCommand("call", "hangup", callId, "--token=" + ticket.ticket());
+            await().atMost(TIMEOUT)
+                    .until(() -> server.getSnapshot(filter).join().calls().isEmpty());
+        }
     }
 
     @Test

@@ -8,6 +8,7 @@ import io.callswitch.calls.CallEngine;
 import io.callswitch.calls.CallReducer;
 import io.callswitch.calls.CallSize;
 import io.callswitch.calls.Calls;
+import io.callswitch.calls.Commands;
 import io.callswitch.calls.HangupCause;
 import io.callswitch.calls.TransitionBuilder;
 import io.callswitch.calls.WireCall;
@@ -24,6 +25,7 @@ import io.callswitch.calls.fallback.Fallbacks;
 import io.callswitch.calls.hangup.Hangups;
 import io.callswitch.protocol.CallIds;
 import io.callswitch.protocol.ErrorCode;
+import io.callswitch.protocol.Problem;
 import io.callswitch.protocol.ProblemException;
 import io.callswitch.protocol.proto.CallState;
 import io.callswitch.protocol.proto.CallState.ReleasePolicy;
@@ -42,6 +44,8 @@ public final class Joins {
 
     public static void joinCalls(
             TransitionBuilder transition, WireCall addressed, WireCall other, long otherEventIndex, Command command) {
+        requireSenderAgent(addressed, command);
+        requireSenderAgent(other, command);
         validateSources(addressed, other, command.getDropLegIdsList());
         requireUnexpired(addressed, transition.getNowMicros());
         requireUnexpired(other, transition.getNowMicros());
@@ -87,6 +91,13 @@ public final class Joins {
         WireCall displaced = QueueStays.prefersOther(addressed, other) ? addressed : other;
         if (displaced.hasQueueStay()) {
             editor.emitEvent(RoutingCommands.createDequeuedEvent(editor, displaced.getQueueStay(), Reason.JOINED));
+        }
+    }
+
+    private static void requireSenderAgent(WireCall source, Command command) {
+        Problem rejection = Commands.checkSenderAgent(command, source);
+        if (rejection != null) {
+            throw new ProblemException(rejection);
         }
     }
 

@@ -78,7 +78,8 @@ public final class CommandJson {
         Command.Builder command = Command.newBuilder()
                 .setType(fields.requireEnum("type", EnumNames.COMMAND_TYPES))
                 .setRequestId(readRequestId(fields, idempotencyKey))
-                .setApplication(sender.application());
+                .setApplication(sender.application())
+                .setSenderAgentId(sender.agentId());
         return completeCommand(body, fields, command);
     }
 

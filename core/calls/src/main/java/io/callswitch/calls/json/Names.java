@@ -29,7 +29,7 @@ public final class Names {
     private Names() {}
 
     /** Rejects an agent id, queue, trunk or interaction id that is blank or has a control or direction character. */
-    static String requireLabel(String field, String label) {
+    public static String requireLabel(String field, String label) {
         if (!hasOnly(label, 0, '!', '~')) {
             rejectCharacters(field, label, FORBIDDEN_IN_LABEL);
             if (BLANK.matcher(label).matches()) {

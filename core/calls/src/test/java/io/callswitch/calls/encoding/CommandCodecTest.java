@@ -21,6 +21,7 @@ class CommandCodecTest {
                         .clearOriginalFingerprint()
                         .clearTrunkInstanceId()
                         .clearApplication()
+                        .clearSenderAgentId()
                         .build()
                         .toByteString());
     }

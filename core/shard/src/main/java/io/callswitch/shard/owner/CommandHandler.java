@@ -86,6 +86,7 @@ final class CommandHandler {
         }
         if (outcomes.handleKnownCommand(task, call)
                 || coordinator.waitIfRunning(task)
+                || rejectOtherAgent(task, call)
                 || locks.waitIfLocked(call, task)
                 || releaseWaits.waitBeforeCommand(call, call, task, task)
                 || timers.fireBeforeCommand(call, task)) {
@@ -116,6 +117,18 @@ final class CommandHandler {
         } catch (ProblemException exception) {
             outcomes.proposeRejection(task, call, exception.getProblem());
         }
+    }
+
+    /**
+     * Runs after the search for an outcome, so that a retry gets its result although the agent has left. The rejection is not
+     * stored, so a ticket leaves nothing in another agent's call.
+     */
+    private boolean rejectOtherAgent(RequestTask task, WireCall call) {
+        Problem rejection = Commands.checkSenderAgent(task.getRequest().getCommand(), call);
+        if (rejection != null) {
+            proposer.sendLinearizableFailure(task, rejection);
+        }
+        return rejection != null;
     }
 
     private @Nullable Problem checkTrunkNames(String tenant, Command command) {

@@ -196,6 +196,11 @@ public final class ShardRequest {
         sha256.update(application.getBytes(StandardCharsets.UTF_8));
         // No UTF-8 text contains this byte, so it separates the two strings.
         sha256.update((byte) 0xff);
+        if (!command.getSenderAgentId().isEmpty()) {
+            // A browser must neither read nor occupy the request ids of its server or of another agent.
+            sha256.update(command.getSenderAgentId().getBytes(StandardCharsets.UTF_8));
+            sha256.update((byte) 0xff);
+        }
         return ByteBuffer.wrap(sha256.digest(command.getRequestId().getBytes(StandardCharsets.UTF_8)));
     }
 

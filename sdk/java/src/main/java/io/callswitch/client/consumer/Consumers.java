@@ -3,7 +3,6 @@ package io.callswitch.client.consumer;
 import io.callswitch.client.model.Filter;
 import io.callswitch.client.transport.Endpoint;
 import io.callswitch.client.transport.EndpointGroup;
-import io.callswitch.client.transport.Paths;
 import io.callswitch.client.transport.Requests;
 import io.callswitch.client.transport.RetryPolicy;
 import io.netty.channel.EventLoopGroup;
@@ -56,7 +55,6 @@ public final class Consumers {
     }
 
     public ConsumerBuilder createBuilder(@Nullable String subscriptionName, Filter filter) {
-        Paths.validateQueryFilter(filter);
         return new ConsumerBuilder(this, subscriptionName, filter, handlerExecutor);
     }
 

@@ -3,8 +3,11 @@ package io.callswitch.client.transport;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.callswitch.client.model.Filter;
+import io.callswitch.client.model.Json;
 import io.netty.handler.codec.http.QueryStringEncoder;
 import java.net.URLEncoder;
+import java.util.List;
+import java.util.Map;
 
 /** Builds request paths in which ids and filter values stay text. */
 public final class Paths {
@@ -15,23 +18,15 @@ public final class Paths {
         return "/v1/" + collection + "/" + URLEncoder.encode(id, UTF_8).replace("+", "%20");
     }
 
-    /** Throws if a value of {@code filter} has a comma, at which a gateway would split it. */
-    public static void validateQueryFilter(Filter filter) {
-        filter.toMap().forEach((name, values) -> {
-            for (String value : values) {
-                if (value.contains(",")) {
-                    throw new IllegalArgumentException("The value \"" + value + "\" of " + name
-                            + " has a comma, which only a subscription's filter supports");
-                }
-            }
-        });
-    }
-
-    /** Starts a query string with the parameters of {@code filter}. */
+    /** Starts a query string with {@code filter}. A gateway splits a field's parameter at commas, so such a value needs JSON. */
     public static QueryStringEncoder createQuery(String path, Filter filter) {
-        validateQueryFilter(filter);
         var query = new QueryStringEncoder(path);
-        filter.toMap().forEach((name, values) -> query.addParam(name, String.join(",", values)));
+        Map<String, List<String>> valuesByField = filter.toMap();
+        if (valuesByField.values().stream().flatMap(List::stream).anyMatch(value -> value.contains(","))) {
+            query.addParam("filter", Json.MAPPER.writeValueAsString(valuesByField));
+        } else {
+            valuesByField.forEach((name, values) -> query.addParam(name, String.join(",", values)));
+        }
         return query;
     }
 }

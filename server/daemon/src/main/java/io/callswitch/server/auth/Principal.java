@@ -1,11 +1,13 @@
 package io.callswitch.server.auth;
 
 import io.callswitch.calls.json.CommandSender;
+import io.callswitch.calls.json.EnumNames;
 import io.callswitch.calls.json.Redaction;
 import io.callswitch.protocol.ErrorCode;
 import io.callswitch.protocol.Problem;
 import io.callswitch.protocol.ProblemException;
 import io.callswitch.protocol.Tenants;
+import io.callswitch.protocol.proto.Command;
 import io.callswitch.protocol.proto.Scope;
 import java.time.Instant;
 import java.util.Collections;
@@ -19,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param application is {@linkplain Tenants qualified} by its tenant
  * @param expiry the cluster time from which its token or ticket is refused, or null
+ * @param commandGrant what a command ticket has in place of scopes, or null
  */
 public record Principal(
         String application,
@@ -26,7 +29,8 @@ public record Principal(
         Set<Scope> scopes,
         Redaction redaction,
         @Nullable Instant expiry,
-        boolean isTicket) {
+        boolean isTicket,
+        @Nullable CommandGrant commandGrant) {
     public static final List<Scope> ALL_SCOPES =
             List.of(Scope.EVENTS, Scope.COMMANDS, Scope.TRUNK, Scope.ADMIN, Scope.METRICS);
 
@@ -40,7 +44,10 @@ public record Principal(
                 Tenants.qualifyApplication(tenant, Tenants.getApplicationName(application)),
                 tokenId,
                 scopes,
-                ticketLifetime);
+                redaction,
+                expiry,
+                isTicket,
+                commandGrant);
     }
 
     /** Returns whether the sender may see the names and figures of every tenant. */
@@ -54,8 +61,11 @@ public record Principal(
     }
 
     public Problem describeExpiry() {
-        return new Problem(
-                ErrorCode.UNAUTHORIZED, "The " + (isTicket ? "ticket" : "token") + " expired at " + expiry + ".");
+        return new Problem(ErrorCode.UNAUTHORIZED, "The " + getCredentialKind() + " expired at " + expiry + ".");
+    }
+
+    private String getCredentialKind() {
+        return isTicket ? "ticket" : "token";
     }
 
     /** Returns the earlier of {@code time} and the expiry. */
@@ -64,18 +74,40 @@ public record Principal(
     }
 
     /** Returns the holder of a ticket that this token has issued. It has the token's application and redaction. */
-    Principal toTicketHolder(Instant ticketExpiry) {
+    Principal toTicketHolder(Instant ticketExpiry, @Nullable CommandGrant grant) {
         return new Principal(
                 application,
                 tokenId,
-                Set.of(Scope.EVENTS),
+                grant == null ? Set.of(Scope.EVENTS) : Set.of(),
                 redaction,
                 limitToExpiry(ticketExpiry),
-                /* isTicket= */ true);
+                /* isTicket= */ true,
+                grant);
     }
 
     public CommandSender toCommandSender() {
-        return new CommandSender(Tenants.getApplicationName(application));
+        return new CommandSender(
+                Tenants.getApplicationName(application), commandGrant == null ? "" : commandGrant.agentId());
+    }
+
+    /** Requires the {@code commands} scope or a command ticket, whose commands must also pass {@link #requireCommandType}. */
+    public void requireCommandAccess() {
+        if (commandGrant == null) {
+            requireScope(Scope.COMMANDS);
+        }
+    }
+
+    public void requireCommandType(Command.Type type) {
+        if (commandGrant != null && !commandGrant.types().contains(type)) {
+            throw new ProblemException(
+                    ErrorCode.FORBIDDEN,
+                    "The ticket allows the commands %s, and not %s."
+                            .formatted(
+                                    commandGrant.types().stream()
+                                            .map(EnumNames.COMMAND_TYPES::getName)
+                                            .toList(),
+                                    EnumNames.COMMAND_TYPES.getName(type)));
+        }
     }
 
     public void requireAnyScope(List<Scope> acceptedScopes) {
@@ -88,8 +120,11 @@ public record Principal(
         if (!scopes.contains(scope)) {
             throw new ProblemException(
                     ErrorCode.FORBIDDEN,
-                    "The token of application \"%s\" lacks the scope \"%s\"."
-                            .formatted(application, scope.name().toLowerCase(Locale.ROOT)));
+                    "The %s of application \"%s\" lacks the scope \"%s\"."
+                            .formatted(
+                                    getCredentialKind(),
+                                    application,
+                                    scope.name().toLowerCase(Locale.ROOT)));
         }
     }
 }

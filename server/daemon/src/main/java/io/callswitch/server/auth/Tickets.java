@@ -16,11 +16,13 @@ import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Short-lived credentials for browsers, whose {@code EventSource} and {@code WebSocket} cannot set headers. A ticket
- * is signed with the cluster secret, so every node accepts it without shared state. It has only the {@code events}
- * scope, and is valid for one path and one filter.
+ * is signed with the cluster secret, so every node accepts it without shared state. A read ticket has the {@code events}
+ * scope, and is valid for one path and one filter. A command ticket has no scope but a {@link CommandGrant}. The signature
+ * covers the prefix, so neither kind passes for the other.
  */
 public final class Tickets {
     public static final String QUERY_PARAMETER = "ticket";
@@ -37,7 +39,18 @@ public final class Tickets {
             "attempt",
             "resume_epoch");
 
-    private static final Pattern SYNTAX = Pattern.compile("v1\\.(\\d{1,12})\\.(.+)\\.([\\w~-]+)");
+    private static final String READ_PREFIX = "v1.";
+    private static final String COMMAND_PREFIX = "c1.";
+    private static final String COMMAND_HEADER_PREFIX = "Bearer " + COMMAND_PREFIX;
+    private static final Pattern READ_SYNTAX =
+            Pattern.compile("(?<claims>v1\\.(?<expiry>\\d{1,12})\\.(?<token>.+))\\.(?<signatures>[\\w~-]+)");
+    private static final Pattern COMMAND_SYNTAX = Pattern.compile(
+            "(?<claims>c1\\.(?<expiry>\\d{1,12})\\.(?<token>[^.]+)\\.(?<grant>[\\d-]+\\.[\\w-]+))\\.(?<signatures>[\\w~-]+)");
+
+    private static final Pattern READ_PATH =
+            Pattern.compile("/v1/(events|snapshot|cluster|(calls|subscriptions)(/[^/]+(/events)?)?)");
+    private static final Pattern COMMAND_ROUTE =
+            Pattern.compile("GET /v1/commands|POST /v1/(calls|legs)/[^/]+/commands");
 
     private static final String SIGNATURE_SEPARATOR = "~";
 
@@ -54,43 +67,87 @@ public final class Tickets {
         return tokens.getTime().plusSeconds(lifetimeSeconds + 1L).truncatedTo(ChronoUnit.SECONDS);
     }
 
-    /** During a rotation, the ticket has one signature for each secret. */
-    public String createTicket(String tokenId, Instant expiry, String path, Map<String, List<String>> query) {
-        String claims = "v1." + expiry.getEpochSecond() + "." + tokenId;
-        return claims + "." + String.join(SIGNATURE_SEPARATOR, signClaims(claims, path, query));
+    /** Returns whether a read ticket is valid for {@code rawPath}. A switch node issues tickets for routes that only gateways have. */
+    public static boolean isReadPath(String rawPath) {
+        return READ_PATH.matcher(rawPath).matches();
     }
 
-    private List<String> signClaims(String claims, String path, Map<String, List<String>> query) {
-        List<String> signedFields = new ArrayList<>(List.of("ticket", claims, path));
+    public String createReadTicket(String tokenId, Instant expiry, String path, Map<String, List<String>> query) {
+        return signTicket(READ_PREFIX + expiry.getEpochSecond() + "." + tokenId, listSignedFields(path, query));
+    }
+
+    public String createCommandTicket(String tokenId, Instant expiry, CommandGrant grant) {
+        return signTicket(
+                COMMAND_PREFIX + expiry.getEpochSecond() + "." + tokenId + "." + grant.formatClaim(), List.of());
+    }
+
+    /** Returns the command ticket that an {@code Authorization} header has in place of a token, or null. */
+    public static @Nullable String findInHeader(@Nullable String authorization) {
+        return authorization != null
+                        && authorization.regionMatches(
+                                true, 0, COMMAND_HEADER_PREFIX, 0, COMMAND_HEADER_PREFIX.length())
+                ? authorization
+                        .substring(COMMAND_HEADER_PREFIX.length() - COMMAND_PREFIX.length())
+                        .strip()
+                : null;
+    }
+
+    /** Returns the sender of a request that carries {@code ticket}, or throws a {@link ProblemException}. */
+    public Principal authenticateTicket(String ticket, String method, String rawPath, Map<String, List<String>> query) {
+        boolean forCommands = ticket.startsWith(COMMAND_PREFIX);
+        Matcher matcher = (forCommands ? COMMAND_SYNTAX : READ_SYNTAX).matcher(ticket);
+        if (!matcher.matches()) {
+            throw new ProblemException(
+                    ErrorCode.UNAUTHORIZED, "The ticket is malformed. Get one from POST /v1/tickets.");
+        }
+        if (forCommands && !hasValidSignature(matcher, List.of())) {
+            throw new ProblemException(ErrorCode.UNAUTHORIZED, "The ticket was altered, or is of another cluster.");
+        }
+        if (!forCommands && !(method.equals("GET") && hasValidSignature(matcher, listSignedFields(rawPath, query)))) {
+            throw new ProblemException(ErrorCode.UNAUTHORIZED, "The ticket was not issued for this path and query.");
+        }
+        Instant expiry = Instant.ofEpochSecond(Long.parseLong(matcher.group("expiry")));
+        if (!tokens.getTime().isBefore(expiry)) {
+            throw new ProblemException(ErrorCode.UNAUTHORIZED, "The ticket expired at " + expiry + ".");
+        }
+        if (forCommands && !COMMAND_ROUTE.matcher(method + " " + rawPath).matches()) {
+            throw new ProblemException(
+                    ErrorCode.FORBIDDEN, "A command ticket can only send commands to existing calls.");
+        }
+        CommandGrant grant = forCommands ? CommandGrant.parseClaim(matcher.group("grant")) : null;
+        return tokens.requireUnexpired(
+                tokens.getPrincipal(matcher.group("token")).toTicketHolder(expiry, grant));
+    }
+
+    private static List<String> listSignedFields(String path, Map<String, List<String>> query) {
+        List<String> fields = new ArrayList<>(List.of(path));
         new TreeMap<>(query).forEach((name, values) -> {
             if (!UNSIGNED_PARAMETERS.contains(name)) {
-                values.forEach(value -> signedFields.addAll(List.of(name, value)));
+                values.forEach(value -> fields.addAll(List.of(name, value)));
             }
         });
+        return fields;
+    }
+
+    /** During a rotation, the ticket has one signature for each secret. */
+    private String signTicket(String claims, List<String> requestFields) {
+        return claims + "." + String.join(SIGNATURE_SEPARATOR, computeSignatures(claims, requestFields));
+    }
+
+    private List<String> computeSignatures(String claims, List<String> requestFields) {
+        List<String> signedFields = new ArrayList<>(List.of("ticket", claims));
+        signedFields.addAll(requestFields);
         return clusterSecrets.get().stream()
                 .map(secret ->
                         Base64.getUrlEncoder().withoutPadding().encodeToString(Hmac.signFields(secret, signedFields)))
                 .toList();
     }
 
-    /** Returns the sender of a request that carries {@code ticket}, or throws a {@link ProblemException}. */
-    public Principal authenticateTicket(String ticket, String path, Map<String, List<String>> query) {
-        Matcher matcher = SYNTAX.matcher(ticket);
-        if (!matcher.matches()) {
-            throw new ProblemException(
-                    ErrorCode.UNAUTHORIZED, "The ticket is malformed. Get one from POST /v1/tickets.");
-        }
-        Instant expiry = Instant.ofEpochSecond(Long.parseLong(matcher.group(1)));
-        List<String> signatures = List.of(matcher.group(3).split(SIGNATURE_SEPARATOR, 2));
-        if (signClaims(ticket.substring(0, matcher.end(2)), path, query).stream()
-                .noneMatch(expected -> signatures.stream()
+    private boolean hasValidSignature(Matcher ticket, List<String> requestFields) {
+        List<String> signatures = List.of(ticket.group("signatures").split(SIGNATURE_SEPARATOR, 2));
+        return computeSignatures(ticket.group("claims"), requestFields).stream()
+                .anyMatch(expected -> signatures.stream()
                         .anyMatch(actual -> MessageDigest.isEqual(
-                                expected.getBytes(StandardCharsets.UTF_8), actual.getBytes(StandardCharsets.UTF_8))))) {
-            throw new ProblemException(ErrorCode.UNAUTHORIZED, "The ticket was not issued for this path and query.");
-        }
-        if (!tokens.getTime().isBefore(expiry)) {
-            throw new ProblemException(ErrorCode.UNAUTHORIZED, "The ticket expired at " + expiry + ".");
-        }
-        return tokens.requireUnexpired(tokens.getPrincipal(matcher.group(2)).toTicketHolder(expiry));
+                                expected.getBytes(StandardCharsets.UTF_8), actual.getBytes(StandardCharsets.UTF_8))));
     }
 }

@@ -121,7 +121,8 @@ public final class TokenAuthenticator {
                 token.getExpiresAtMicros() == 0
                         ? null
                         : Instant.EPOCH.plus(token.getExpiresAtMicros(), ChronoUnit.MICROS),
-                /* isTicket= */ false);
+                /* isTicket= */ false,
+                /* commandGrant= */ null);
     }
 
     /** Remembers one connection's last valid header, until any token is revoked. Not thread-safe. */

@@ -60,9 +60,10 @@ record CallApi(
             RequestObject body,
             @Nullable String idempotencyKey,
             Consumer<Result<Supplier<byte[]>>> reply) {
-        principal.requireScope(Scope.COMMANDS);
+        principal.requireCommandAccess();
         long startMicros = getMonotonicMicros();
         Command command = CommandJson.parseCommand(body, idempotencyKey, principal.toCommandSender());
+        principal.requireCommandType(command.getType());
         Consumer<Result<CommandResult>> renderer = createTimedRenderer(command, startMicros, reply);
         ShardRequest request = ShardRequest.ofCommand(principal.application(), callId, command);
         return () -> core.executeInline(() -> requests.submitCommand(request, renderer));

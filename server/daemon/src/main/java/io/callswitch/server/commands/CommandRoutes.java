@@ -12,7 +12,6 @@ import io.callswitch.server.http.Exchange;
 import io.callswitch.server.http.Router;
 import io.callswitch.shard.CallRequests;
 import io.netty.handler.codec.http.HttpMethod;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
@@ -72,7 +71,9 @@ public final class CommandRoutes {
     }
 
     private void openCommandSocket(Exchange exchange) {
-        exchange.getPrincipal().requireAnyScope(List.of(Scope.COMMANDS, Scope.TRUNK));
+        if (!exchange.getPrincipal().scopes().contains(Scope.TRUNK)) {
+            exchange.getPrincipal().requireCommandAccess();
+        }
         if (!exchange.isWebSocketUpgrade()) {
             throw new ProblemException(ErrorCode.INVALID_REQUEST, "/v1/commands accepts only WebSocket connections.");
         }

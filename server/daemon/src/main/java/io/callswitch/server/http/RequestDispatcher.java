@@ -7,7 +7,6 @@ import io.callswitch.server.auth.Principal;
 import io.callswitch.server.auth.TenantSelector;
 import io.callswitch.server.auth.Tickets;
 import io.netty.handler.codec.http.HttpHeaderNames;
-import io.netty.handler.codec.http.HttpMethod;
 import java.util.List;
 
 /** Routes a request, authenticates it, charges its application's quotas and runs its handler. */
@@ -45,18 +44,22 @@ record RequestDispatcher(Router router, AccessControl access, CorsPolicy cors) {
     }
 
     private Principal authenticateRequest(HttpConnection connection, Request request) {
-        Principal bearer =
-                connection.getTokens().authenticateHeader(request.headers().get(HttpHeaderNames.AUTHORIZATION));
-        if (bearer != null) {
-            return bearer;
-        }
-        List<String> tickets = request.query().get(Tickets.QUERY_PARAMETER);
-        if (tickets != null && request.method().equals(HttpMethod.GET)) {
-            if (WebSocketUpgrade.isRequested(request)) {
-                cors.requireAllowedOrigin(request);
+        String authorization = request.headers().get(HttpHeaderNames.AUTHORIZATION);
+        String ticket = Tickets.findInHeader(authorization);
+        if (ticket == null) {
+            Principal bearer = connection.getTokens().authenticateHeader(authorization);
+            if (bearer != null) {
+                return bearer;
             }
-            return access.tickets().authenticateTicket(tickets.getLast(), request.rawPath(), request.query());
+            List<String> tickets = request.query().get(Tickets.QUERY_PARAMETER);
+            if (tickets == null) {
+                throw new ProblemException(ErrorCode.UNAUTHORIZED, "Send the header \"Authorization: Bearer TOKEN\".");
+            }
+            ticket = tickets.getLast();
         }
-        throw new ProblemException(ErrorCode.UNAUTHORIZED, "Send the header \"Authorization: Bearer TOKEN\".");
+        if (WebSocketUpgrade.isRequested(request)) {
+            cors.requireAllowedOrigin(request);
+        }
+        return access.tickets().authenticateTicket(ticket, request.method().name(), request.rawPath(), request.query());
     }
 }

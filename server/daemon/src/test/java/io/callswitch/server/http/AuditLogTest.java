@@ -42,7 +42,7 @@ class AuditLogTest {
         System.setErr(new PrintStream(output, true, UTF_8));
         Logging.startJsonLog("node", Level.INFO);
         var request = Request.decode(new DefaultFullHttpRequest(HttpVersion.HTTP_1_0, HttpMethod.POST, "/v1/tokens"));
-        var principal = new Principal("operator", "token", Set.of(), Redaction.NONE, null, false);
+        var principal = new Principal("operator", "token", Set.of(), Redaction.NONE, null, false, null);
         var acceptedCount = new AtomicInteger();
 
         Throwable refusal;

@@ -68,8 +68,8 @@ class HttpServerTest {
             "Upgrade: websocket\r\nConnection: Upgrade\r\nSec-WebSocket-Key: a2V5\r\nSec-WebSocket-Version: ";
     private static final String PREFLIGHT =
             "OPTIONS /v1/echo HTTP/1.1\r\nOrigin: https://crm.example\r\nAccess-Control-Request-Method: POST\r\n\r\n";
-    private static final String UNKNOWN_EXPECTATION = "GET /v1/names/a HTTP/1.1\r\nExpect: x\r\n\r\n";
-    private static final String CONTINUE_EXPECTATION = "GET /v1/names/a HTTP/1.1\r\nExpect: 100-continue\r\n\r\n";
+    private static final String UNKNOWN_EXPECTATION = "GET /v1/calls/a HTTP/1.1\r\nExpect: x\r\n\r\n";
+    private static final String CONTINUE_EXPECTATION = "GET /v1/calls/a HTTP/1.1\r\nExpect: 100-continue\r\n\r\n";
     private static final int SOCKET_READ_BYTES = 64 << 10;
 
     /** Several times what the kernel buffers for a socket that is not read. */
@@ -99,7 +99,7 @@ class HttpServerTest {
                 new TokenAuthenticator(registry, () -> Objects.requireNonNullElseGet(fixedTime.get(), Instant::now));
         var tickets = new Tickets(() -> List.of("secret"), tokens);
         var router = new Router();
-        new TicketRoutes(tickets).register(router);
+        new TicketRoutes(tickets, /* canWriteFormat4= */ () -> false).register(router);
         scheduler
                 .getEventLoop()
                 .submit(() -> new MetricsRoute(scheduler, new PrometheusMetrics(""), tokens, () -> false, dataDirectory)
@@ -114,7 +114,7 @@ class HttpServerTest {
         });
         router.addRoute(
                 HttpMethod.GET,
-                "/v1/names/{name}",
+                "/v1/calls/{name}",
                 Scope.EVENTS,
                 exchange -> exchange.respondJson(
                         200, exchange.getPathParameter("name").getBytes(UTF_8)));
@@ -124,7 +124,7 @@ class HttpServerTest {
             stream.write(exchange.frameJsonPart(stream.getAllocator(), "{}".getBytes(UTF_8), last));
             stream.close();
         });
-        router.addStreamRoute("/v1/stream", EchoStream::new);
+        router.addStreamRoute("/v1/events", EchoStream::new);
         router.addRoute(
                 HttpMethod.GET,
                 "/v1/deferred",
@@ -168,7 +168,7 @@ class HttpServerTest {
         "PUT /v1/echo, admin, {}, 405, method_not_allowed",
         "POST /v1/echo, admin, {, 400, invalid_request",
         "POST /v1/echo, admin, [], 400, invalid_request",
-        "GET /v1/names/%zz, admin, '', 400, invalid_request",
+        "GET /v1/calls/%zz, admin, '', 400, invalid_request",
     })
     void answersWithAProblemDocument(String target, String token, String body, int status, String code)
             throws IOException {
@@ -188,7 +188,7 @@ class HttpServerTest {
     @Test
     void refusesAnIncompleteRequestBehindACompleteOne() throws IOException {
         Socket socket =
-                openSocket("GET /v1/names/a HTTP/1.1\r\nHost: test\r\n" + ADMIN + "\r\nPOST /v1/echo HTTP/1.1\r\nHost");
+                openSocket("GET /v1/calls/a HTTP/1.1\r\nHost: test\r\n" + ADMIN + "\r\nPOST /v1/echo HTTP/1.1\r\nHost");
         socket.setSoTimeout(5_000);
         assertThat(readResponse(socket)).contains("HTTP/1.1 200", "HTTP/1.1 408");
     }
@@ -200,7 +200,7 @@ class HttpServerTest {
             assertThat(readResponse(openSocket("GET /"))).startsWith("HTTP/1.1 408");
 
             socket.getOutputStream()
-                    .write(formatRequest("GET /v1/names/next", ADMIN + CLOSE, "")
+                    .write(formatRequest("GET /v1/calls/next", ADMIN + CLOSE, "")
                             .getBytes(UTF_8));
             assertThat(readResponse(socket)).endsWith("next");
         }
@@ -221,9 +221,9 @@ class HttpServerTest {
     void answersTheRequestsBeforeARefusedOne(String path, String length, int status) throws IOException {
         String slowBody = "{\"delay\":100000}";
         String requests = formatRequest("POST /v1/echo", ADMIN, slowBody)
-                + formatRequest("GET /v1/names/second", ADMIN, "")
+                + formatRequest("GET /v1/calls/second", ADMIN, "")
                 + "POST " + path + " HTTP/1.1\r\nContent-Length: " + length + "\r\n\r\n"
-                + formatRequest("GET /v1/names/fourth", ADMIN, "");
+                + formatRequest("GET /v1/calls/fourth", ADMIN, "");
         assertThat(readResponse(openSocket(requests)))
                 .containsSubsequence(slowBody, "second", "HTTP/1.1 " + status)
                 .doesNotContain("fourth");
@@ -232,14 +232,14 @@ class HttpServerTest {
     @Test
     void runsNoRequestAfterOneWithTwoLengths() throws IOException {
         String requests = formatRequest("POST /v1/echo", ADMIN + "Transfer-Encoding: chunked\r\n", "0\r\n\r\n")
-                + formatRequest("GET /v1/names/second", ADMIN + CLOSE, "");
+                + formatRequest("GET /v1/calls/second", ADMIN + CLOSE, "");
         assertThat(readResponse(openSocket(requests))).startsWith("HTTP/1.1").doesNotContain("second");
     }
 
     @Test
     void omitsOnlyTheBodyOfAResponseToHead() throws IOException {
         String requests =
-                formatRequest("HEAD /large", "", "") + formatRequest("GET /v1/names/second", ADMIN + CLOSE, "");
+                formatRequest("HEAD /large", "", "") + formatRequest("GET /v1/calls/second", ADMIN + CLOSE, "");
         assertThat(readResponse(openSocket(requests)))
                 .contains("content-length: " + MAX_UNREAD_BYTES / 2, "\r\n\r\nHTTP/1.1 200")
                 .endsWith("second");
@@ -280,7 +280,7 @@ class HttpServerTest {
     @Test
     void issuesATicketByTheClockThatChecksIt() throws IOException {
         fixedTime.set(Instant.now().plus(Duration.ofMinutes(10)));
-        String issued = sendRequest("POST /v1/tickets", ADMIN, "{\"path\":\"/v1/names/a\"}");
+        String issued = sendRequest("POST /v1/tickets", ADMIN, "{\"path\":\"/v1/calls/a\"}");
         String path = issued.replaceAll("(?s).*\"path\":\"([^\"]+)\".*", "$1");
         assertThat(sendRequest("GET " + path, "", "")).startsWith("HTTP/1.1 200");
     }
@@ -288,13 +288,13 @@ class HttpServerTest {
     @Test
     void countsWritesToClients() throws IOException {
         long startCount = IoCounters.SOCKET_WRITES.sum();
-        sendRequest("GET /v1/names/a", ADMIN, "");
+        sendRequest("GET /v1/calls/a", ADMIN, "");
         assertThat(IoCounters.SOCKET_WRITES.sum()).isGreaterThan(startCount);
     }
 
     @Test
     void refusesLargeReadsOnlyOfTheApplicationWithUnreadResponses() throws IOException {
-        String target = "GET /v1/names/" + "a".repeat(5000);
+        String target = "GET /v1/calls/" + "a".repeat(5000);
         try (Socket unread = openSocket(formatRequest("GET /v1/large", ADMIN, ""))) {
             assertThat(unread.getInputStream().read()).isEqualTo('H');
 
@@ -321,7 +321,7 @@ class HttpServerTest {
 
     @Test
     void decodesPathParameters() throws IOException {
-        assertThat(sendRequest("GET /v1/names/a%2Fb+%C3%A9", ADMIN, "")).endsWith("\r\n\r\na/b+é");
+        assertThat(sendRequest("GET /v1/calls/a%2Fb+%C3%A9", ADMIN, "")).endsWith("\r\n\r\na/b+é");
     }
 
     @Test
@@ -338,7 +338,7 @@ class HttpServerTest {
         String slowBody = "{\"delay\":100000}";
         String requests = formatRequest("POST /v1/echo", ADMIN, slowBody)
                 + laterRequest
-                + formatRequest("GET /v1/names/a", ADMIN + CLOSE, "");
+                + formatRequest("GET /v1/calls/a", ADMIN + CLOSE, "");
         List<String> responses = List.of(readResponse(openSocket(requests)).split("(?=HTTP/1.1 )", -1));
         assertThat(responses).hasSize(3);
         assertThat(responses.getFirst()).endsWith(slowBody).doesNotContain("access-control");
@@ -365,9 +365,9 @@ class HttpServerTest {
 
     @Test
     void refusesOtherRoutesWithAnErrorStatusWhateverTheyAccept() throws IOException {
-        try (Socket _ = openSocket(formatRequest("GET /v1/stream", READER, ""))) {
+        try (Socket _ = openSocket(formatRequest("GET /v1/events", READER, ""))) {
             await().until(() -> openStreamCount.get() == 1);
-            for (String target : List.of("POST /v1/tickets", "GET /v1/names/a")) {
+            for (String target : List.of("POST /v1/tickets", "GET /v1/calls/a")) {
                 assertThat(sendRequest(target, READER + "Accept: application/json, text/event-stream\r\n", ""))
                         .startsWith("HTTP/1.1 429");
             }
@@ -376,7 +376,7 @@ class HttpServerTest {
 
     @Test
     void endsARevokedStreamWhoseClientStaysConnected() throws IOException {
-        try (Socket _ = openSocket(formatRequest("GET /v1/stream", READER, ""))) {
+        try (Socket _ = openSocket(formatRequest("GET /v1/events", READER, ""))) {
             await().until(() -> openStreamCount.get() == 1);
             registry.setTokens(List.of());
             await().until(() -> openStreamCount.get() == 0);
@@ -390,12 +390,12 @@ class HttpServerTest {
         registry.setTokens(List.of(TokenRegistry.createRecord("reader", "crm", List.of(Scope.EVENTS), 0).toBuilder()
                 .setExpiresAtMicros(100_000)
                 .build()));
-        try (Socket _ = openSocket(formatRequest("GET /v1/stream", READER, ""))) {
+        try (Socket _ = openSocket(formatRequest("GET /v1/events", READER, ""))) {
             await().until(() -> openStreamCount.get() == 1);
             fixedTime.set(Instant.ofEpochMilli(100));
             await().until(() -> openStreamCount.get() == 0);
         }
-        assertThat(sendRequest("GET /v1/stream", READER, ""))
+        assertThat(sendRequest("GET /v1/events", READER, ""))
                 .startsWith("HTTP/1.1 401")
                 .contains("token expired at");
     }
@@ -404,7 +404,7 @@ class HttpServerTest {
     @ParameterizedTest
     @ValueSource(strings = {"888000000000", "828000000000", "818100000000ff"})
     void endsAClosingWebSocketWhoseClientStaysConnected(String frame) throws IOException {
-        try (Socket socket = openSocket(formatRequest("GET /v1/stream", READER + UPGRADE + "13\r\n", ""))) {
+        try (Socket socket = openSocket(formatRequest("GET /v1/events", READER + UPGRADE + "13\r\n", ""))) {
             await().until(() -> openStreamCount.get() == 1);
             socket.getOutputStream().write(HexFormat.of().parseHex(frame));
             await().until(() -> openStreamCount.get() == 0);
@@ -419,7 +419,7 @@ class HttpServerTest {
         "null, 403"
     })
     void acceptsATicketsWebSocketOnlyFromAnAllowedOrigin(String origin, int status) throws IOException {
-        String issued = sendRequest("POST /v1/tickets", ADMIN, "{\"path\":\"/v1/stream\"}");
+        String issued = sendRequest("POST /v1/tickets", ADMIN, "{\"path\":\"/v1/events\"}");
         String path = issued.replaceAll("(?s).*\"path\":\"([^\"]+)\".*", "$1");
         String headers = UPGRADE + "13\r\nHost: gateway.example:7401\r\nOrigin: " + origin + "\r\n";
         try (Socket socket = openSocket(formatRequest("GET " + path, headers, ""))) {
@@ -436,7 +436,7 @@ class HttpServerTest {
                         .asString(UTF_8)
                         .isEqualTo("HTTP/1.1 429");
             }
-            assertThat(sendRequest("GET /v1/names/" + "a".repeat(5000), READER, ""))
+            assertThat(sendRequest("GET /v1/calls/" + "a".repeat(5000), READER, ""))
                     .startsWith("HTTP/1.1 200");
         }
     }
@@ -444,7 +444,7 @@ class HttpServerTest {
     @Test
     void answersAThousandPipelinedRequests() throws IOException {
         String requests = formatRequest("POST /v1/echo", ADMIN, "{}").repeat(999)
-                + formatRequest("GET /v1/names/b", ADMIN + CLOSE, "");
+                + formatRequest("GET /v1/calls/b", ADMIN + CLOSE, "");
         assertThat(readResponse(openSocket(requests))
                         .lines()
                         .filter(line -> line.endsWith("200 OK"))
@@ -482,14 +482,14 @@ class HttpServerTest {
         String preflight = "Origin: https://crm.example\r\nAccess-Control-Request-Method: POST\r\n";
         assertThat(sendRequest("OPTIONS /v1/echo", preflight, ""))
                 .contains("access-control-allow-origin: https://crm.example", "authorization");
-        assertThat(sendRequest("GET /v1/names/a", ADMIN + "Origin: https://other.example\r\n", ""))
+        assertThat(sendRequest("GET /v1/calls/a", ADMIN + "Origin: https://other.example\r\n", ""))
                 .startsWith("HTTP/1.1 200")
                 .doesNotContain("access-control-allow-origin");
     }
 
     @Test
     void limitsATicketToItsPathFilterLifetimeAndToken() throws IOException {
-        String issued = sendRequest("POST /v1/tickets", ADMIN, "{\"path\":\"/v1/names/a?agent_ids=a17\"}");
+        String issued = sendRequest("POST /v1/tickets", ADMIN, "{\"path\":\"/v1/calls/a?agent_ids=a17\"}");
         String path = issued.replaceAll("(?s).*\"path\":\"([^\"]+)\".*", "$1");
         assertThat(sendRequest("GET " + path + "&after_offset=7", "", "")).startsWith("HTTP/1.1 200");
         for (String other :
@@ -507,50 +507,57 @@ class HttpServerTest {
     }
 
     @Test
+    void issuesNoCommandTicketBeforeFormat4() throws IOException {
+        assertThat(sendRequest("POST /v1/tickets", ADMIN, "{\"agent_id\":\"a17\",\"commands\":[\"hold\"]}"))
+                .startsWith("HTTP/1.1 503")
+                .contains("release 0.4.0");
+    }
+
+    @Test
     void limitsTheRequestRateOfOneApplication() throws IOException {
         Principal reader = new TokenAuthenticator(registry, Instant::now).authenticateHeader("Bearer reader");
         for (int count = 0; count < MAX_REQUESTS_PER_SECOND; count++) {
             quotas.acquireRequest(reader);
         }
-        assertThat(sendRequest("GET /v1/names/a", READER, "")).startsWith("HTTP/1.1 429");
-        assertThat(sendRequest("GET /v1/names/a", ADMIN, "")).startsWith("HTTP/1.1 200");
+        assertThat(sendRequest("GET /v1/calls/a", READER, "")).startsWith("HTTP/1.1 429");
+        assertThat(sendRequest("GET /v1/calls/a", ADMIN, "")).startsWith("HTTP/1.1 200");
         clockOffsetNanos.set(Duration.ofMillis(1).toNanos());
-        assertThat(sendRequest("GET /v1/names/a", READER, "")).startsWith("HTTP/1.1 200");
+        assertThat(sendRequest("GET /v1/calls/a", READER, "")).startsWith("HTTP/1.1 200");
     }
 
     @Test
     void limitsConnectionsAndTellsAnEventSourceToRetry() throws IOException {
-        try (Socket _ = openSocket(formatRequest("GET /v1/stream", READER, ""))) {
+        try (Socket _ = openSocket(formatRequest("GET /v1/events", READER, ""))) {
             await().until(() -> openStreamCount.get() == 1);
-            assertThat(sendRequest("GET /v1/names/a", READER, "")).startsWith("HTTP/1.1 429");
-            assertThat(sendRequest("GET /v1/stream", READER + "Accept: text/event-stream\r\n", ""))
+            assertThat(sendRequest("GET /v1/calls/a", READER, "")).startsWith("HTTP/1.1 429");
+            assertThat(sendRequest("GET /v1/events", READER + "Accept: text/event-stream\r\n", ""))
                     .startsWith("HTTP/1.1 200")
                     .contains("retry: ", "event: closing", "overloaded");
         }
         await().until(() -> openStreamCount.get() == 0);
-        assertThat(sendRequest("GET /v1/names/a", READER, "")).startsWith("HTTP/1.1 200");
+        assertThat(sendRequest("GET /v1/calls/a", READER, "")).startsWith("HTTP/1.1 200");
     }
 
     @Test
     void refusesAndClosesTheConnectionsAboveOneApplicationsShare() throws IOException {
-        List<Socket> sockets = openSockets(71, formatRequest("GET /v1/stream", ADMIN, ""));
+        List<Socket> sockets = openSockets(71, formatRequest("GET /v1/events", ADMIN, ""));
         await().until(() -> openStreamCount.get() == sockets.size());
 
-        assertThat(readResponse(openSocket(formatRequest("GET /v1/names/a", ADMIN, ""))))
+        assertThat(readResponse(openSocket(formatRequest("GET /v1/calls/a", ADMIN, ""))))
                 .startsWith("HTTP/1.1 429");
-        assertThat(sendRequest("GET /v1/names/a", READER, "")).startsWith("HTTP/1.1 200");
+        assertThat(sendRequest("GET /v1/calls/a", READER, "")).startsWith("HTTP/1.1 200");
         closeSockets(sockets);
-        assertThat(sendRequest("GET /v1/names/a", ADMIN, "")).startsWith("HTTP/1.1 200");
+        assertThat(sendRequest("GET /v1/calls/a", ADMIN, "")).startsWith("HTTP/1.1 200");
     }
 
     @Test
     void closesUnauthenticatedConnectionsToAdmitAnApplication() throws IOException {
-        List<Socket> sockets = openSockets(1, formatRequest("GET /v1/stream", ADMIN, ""));
+        List<Socket> sockets = openSockets(1, formatRequest("GET /v1/events", ADMIN, ""));
         await().until(() -> openStreamCount.get() == 1);
         // Each of these gets 401, and then stays idle.
-        sockets.addAll(openSockets(3 * MAX_CONNECTIONS, formatRequest("GET /v1/names/a", "", "")));
+        sockets.addAll(openSockets(3 * MAX_CONNECTIONS, formatRequest("GET /v1/calls/a", "", "")));
 
-        assertThat(sendRequest("GET /v1/names/a", READER, "")).startsWith("HTTP/1.1 200");
+        assertThat(sendRequest("GET /v1/calls/a", READER, "")).startsWith("HTTP/1.1 200");
         assertThat(server.getConnectionCount()).isLessThan(MAX_CONNECTIONS * 3 / 2);
         assertThat(openStreamCount).hasValue(1);
         closeSockets(sockets);
@@ -566,7 +573,7 @@ class HttpServerTest {
                     registry.setTokens(List.of());
                 }
                 socket.getOutputStream()
-                        .write(formatRequest("GET /v1/names/a", header, "").getBytes(UTF_8));
+                        .write(formatRequest("GET /v1/calls/a", header, "").getBytes(UTF_8));
                 statuses.add(responses.findWithinHorizon("(?<=HTTP/1.1 )\\d{3}", 0));
             }
             assertThat(statuses).containsExactly("200", "200", "401", "401", "200", "401");
@@ -575,7 +582,7 @@ class HttpServerTest {
 
     @Test
     void closesAStreamWhenItsTokenIsRevoked() throws IOException {
-        Socket socket = openSocket(formatRequest("GET /v1/stream", READER + "Origin: https://crm.example\r\n", ""));
+        Socket socket = openSocket(formatRequest("GET /v1/events", READER + "Origin: https://crm.example\r\n", ""));
         await().until(() -> openStreamCount.get() == 1);
         registry.setTokens(List.of());
         assertThat(readResponse(socket))
@@ -602,7 +609,7 @@ class HttpServerTest {
         try (HttpClient client = HttpClient.newHttpClient()) {
             WebSocket socket = client.newWebSocketBuilder()
                     .header("Authorization", "Bearer reader")
-                    .buildAsync(URI.create("ws://127.0.0.1:" + port + "/v1/stream"), listener)
+                    .buildAsync(URI.create("ws://127.0.0.1:" + port + "/v1/events"), listener)
                     .join();
             assertThat(received.take()).isEqualTo("first");
             for (int length : new int[] {0, 125, 126, 65_535, 65_536}) {
@@ -641,7 +648,7 @@ class HttpServerTest {
     void closesAWebSocketWithStatus1007AfterInvalidUtf8() throws IOException {
         // A truncated sequence, an overlong encoding and a surrogate.
         for (String invalidText : List.of("61e282", "e080af", "eda080")) {
-            try (Socket socket = openSocket(formatRequest("GET /v1/stream", READER + UPGRADE + "13\r\n", ""))) {
+            try (Socket socket = openSocket(formatRequest("GET /v1/events", READER + UPGRADE + "13\r\n", ""))) {
                 assertThat(socket.getInputStream().readNBytes(12))
                         .asString(UTF_8)
                         .isEqualTo("HTTP/1.1 101");
@@ -659,7 +666,7 @@ class HttpServerTest {
 
     @Test
     void namesTheSupportedWebSocketVersionInARefusal() throws IOException {
-        assertThat(sendRequest("GET /v1/stream", READER + UPGRADE + "8\r\n", ""))
+        assertThat(sendRequest("GET /v1/events", READER + UPGRADE + "8\r\n", ""))
                 .startsWith("HTTP/1.1 400")
                 .contains("sec-websocket-version: 13\r\n");
     }
