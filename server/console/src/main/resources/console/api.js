@@ -1,5 +1,9 @@
 const TOKEN_KEY = "callswitch-token";
 const READ_TIMEOUT_MS = 10_000;
+/** The routes whose results depend on the selected tenant. */
+const TENANT_PATHS = /^\/v1\/(calls|snapshot)/;
+
+let selectedTenant = "";
 
 /** A problem document of the gateway, or the status of a proxy's error page. */
 export class ApiError extends Error {
@@ -16,6 +20,16 @@ export class ApiError extends Error {
  */
 function resolvePath(path) {
   return new URL(`..${path}`, import.meta.url);
+}
+
+/** Returns a tenant's id, `*` for all, or an empty string for the token's own. */
+export function getSelectedTenant() {
+  return selectedTenant;
+}
+
+/** @param {string} tenant */
+export function selectTenant(tenant) {
+  selectedTenant = tenant;
 }
 
 export function hasToken() {
@@ -42,7 +56,9 @@ export function deleteToken() {
  * @returns {Promise<T>}
  */
 export async function sendRequest(method, path, query = {}) {
-  const response = await fetch(resolvePath(`${path}?${new URLSearchParams(query)}`), {
+  const parameters = new URLSearchParams(query);
+  if (selectedTenant && TENANT_PATHS.test(path) && !query.tenant) parameters.set("tenant", selectedTenant);
+  const response = await fetch(resolvePath(`${path}?${parameters}`), {
     method,
     headers: { authorization: `Bearer ${sessionStorage.getItem(TOKEN_KEY)}` },
     signal: method === "GET" ? AbortSignal.timeout(READ_TIMEOUT_MS) : null,

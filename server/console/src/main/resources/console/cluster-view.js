@@ -1,5 +1,5 @@
 /** @import { ClusterNode, ClusterStatus } from "@callswitch/sdk" */
-import { fetchMetricsText, sendRequest } from "./api.js";
+import { fetchMetricsText, getSelectedTenant, sendRequest } from "./api.js";
 import { createElement, updateChildren } from "./dom.js";
 import { formatCount } from "./format.js";
 import { estimateQuantileMs, parseMetrics } from "./metrics.js";
@@ -12,10 +12,13 @@ import { renderTrunks } from "./trunk-table.js";
 
 /** A longer interval, as after a hidden tab, is plotted as a gap. */
 const MAX_SCRAPE_INTERVAL_MS = 15_000;
+const MAX_VISIBLE_WARNING_COUNT = 5;
 
 /** @returns {import("./main.js").View} */
 export function createClusterView() {
   const summary = createElement("div", { class: "stack" });
+  const warningList = createElement("details", { class: "stack", hidden: "" });
+  const tables = createElement("div", { class: "stack", hidden: "" });
   const rateChart = new TimeChart("Rates per second", "The cluster's events; this gateway's deliveries", [
     "events",
     "deliveries",
@@ -36,13 +39,16 @@ export function createClusterView() {
     // A token without the scope admin or metrics may read the status, but not the trunks.
     const { trunks } = await sendRequest("GET", "/v1/trunks").catch(() => ({ trunks: [] }));
     const warnings = status.warnings.map((text) => createElement("p", { class: "notice warning" }, text));
+    const furtherWarnings = warnings.splice(MAX_VISIBLE_WARNING_COUNT);
+    warningList.hidden = furtherWarnings.length === 0;
     updateChildren(
-      summary,
-      renderFigures(status, await countOfflineCalls(status)),
-      ...warnings,
-      ...renderSites(status),
-      ...renderTrunks(trunks),
+      warningList,
+      createElement("summary", {}, `${furtherWarnings.length} more warnings`),
+      ...furtherWarnings,
     );
+    updateChildren(summary, renderFigures(status, await countOfflineCalls(status)), ...warnings);
+    updateChildren(tables, ...renderSites(status), ...renderTrunks(trunks));
+    tables.hidden = !tables.hasChildNodes();
     nodeTable.showStatus(status);
   }
 
@@ -68,7 +74,7 @@ export function createClusterView() {
 
   const chartRow = createElement("div", { class: "columns" }, ...charts.map((chart) => chart.element));
   return {
-    element: createElement("div", { class: "stack" }, summary, chartRow, nodeTable.element),
+    element: createElement("div", { class: "stack" }, summary, warningList, tables, chartRow, nodeTable.element),
     async refreshContent() {
       await refreshStatus();
       await refreshCharts();
@@ -102,7 +108,10 @@ function computePercentiles(previous, current, name) {
  */
 async function countOfflineCalls({ nodes, offline_shard_count }) {
   if (offline_shard_count === 0) return 0;
-  const snapshot = await sendRequest("GET", "/v1/snapshot", { limit: "1" }).catch(() => null);
+  const snapshot = await sendRequest("GET", "/v1/snapshot", {
+    limit: "1",
+    ...(getSelectedTenant() && { tenant: "*" }),
+  }).catch(() => null);
   return snapshot && Math.max(0, snapshot.call_count - sumField(nodes, "call_count"));
 }
 

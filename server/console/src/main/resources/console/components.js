@@ -2,6 +2,7 @@
 import { createElement } from "./dom.js";
 
 const MAX_SUMMARY_LENGTH = 200;
+const DEBOUNCE_MS = 150;
 
 /** @type {Record<string, string>} */
 const STATUS_CLASSES = {
@@ -61,6 +62,19 @@ export function renderRow(columns, row) {
  */
 export function renderPanel(title, ...children) {
   return createElement("section", { class: "panel", "aria-label": title }, createElement("h2", {}, title), ...children);
+}
+
+/**
+ * Runs `refreshContent` after a pause in typing. The next periodic refresh repeats a failed one, and shows its error.
+ * @param {HTMLInputElement} input
+ * @param {() => Promise<void>} refreshContent
+ */
+export function refreshOnInput(input, refreshContent) {
+  let timer = 0;
+  input.addEventListener("input", () => {
+    clearTimeout(timer);
+    timer = window.setTimeout(() => refreshContent().catch(() => {}), DEBOUNCE_MS);
+  });
 }
 
 /** @param {string} status */

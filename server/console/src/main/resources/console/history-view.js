@@ -3,6 +3,7 @@ import { sendRequest } from "./api.js";
 import { renderCallLink, renderPanel, renderStatus, renderTable } from "./components.js";
 import { createElement, updateChildren } from "./dom.js";
 import { formatDuration } from "./format.js";
+import { addTenantColumn } from "./tenants.js";
 
 const PAGE_SIZE = 50;
 const REFRESH_INTERVAL_MS = 10_000;
@@ -61,7 +62,7 @@ export function createHistoryView(search) {
       const href = `#/history?${new URLSearchParams({ ...Object.fromEntries(search), after: next_after })}`;
       footer.replaceChildren(createElement("a", { href }, "Older calls"));
     }
-    updateChildren(results, renderTable(COLUMNS, sortSplitCalls(calls)), footer);
+    updateChildren(results, renderTable(addTenantColumn(COLUMNS), sortSplitCalls(calls)), footer);
   }
 
   return {

@@ -6,6 +6,7 @@ import { createSearchView } from "./search-view.js";
 import { renderSignIn } from "./sign-in.js";
 import { StalenessIndicator } from "./staleness.js";
 import { createSubscriptionsView } from "./subscriptions-view.js";
+import { createTenantsView, TenantSelector } from "./tenants.js";
 
 /** @typedef {{element: HTMLElement, refreshContent: () => Promise<void>, refreshIntervalMs?: number}} View */
 
@@ -18,7 +19,13 @@ let viewController = new AbortController();
 
 addEventListener("hashchange", showCurrentView);
 getElement("#sign-out").addEventListener("click", signOut);
-showCurrentView();
+const tenantSelector = new TenantSelector(getElement("nav"), showCurrentView);
+void startSession();
+
+async function startSession() {
+  await tenantSelector.loadTenants();
+  showCurrentView();
+}
 
 function showCurrentView() {
   viewController.abort();
@@ -26,7 +33,7 @@ function showCurrentView() {
   showError("");
   getElement("nav").hidden = !hasToken();
   if (!hasToken()) {
-    getElement("main").replaceChildren(renderSignIn(showCurrentView));
+    getElement("main").replaceChildren(renderSignIn(() => void startSession()));
     staleness.showView();
     return;
   }
@@ -45,6 +52,7 @@ function showCurrentView() {
  */
 function selectView(path, query) {
   if (path === "#/subscriptions") return createSubscriptionsView();
+  if (path === "#/tenants") return createTenantsView();
   if (path === "#/history") return createHistoryView(query);
   if (path !== "#/calls") return clusterView;
   const callId = query.get("id");

@@ -4,6 +4,8 @@ import { renderPanel, renderStatus, renderTable } from "./components.js";
 import { createElement, updateChildren } from "./dom.js";
 import { formatCount } from "./format.js";
 
+const MAX_UNFILTERED_NODE_COUNT = 12;
+
 /** The nodes, what each owns, and their drains. */
 export class NodeTable {
   #table = createElement("div");
@@ -14,9 +16,16 @@ export class NodeTable {
   #pendingDrains = new Map();
   /** @type {ClusterStatus | undefined} */
   #status;
-  element = renderPanel("Nodes", this.#table, this.#notices);
+  #input = createElement("input", {
+    type: "search",
+    hidden: "",
+    "aria-label": "Search nodes",
+    placeholder: "Node, site, role or status",
+  });
+  element = renderPanel("Nodes", this.#input, this.#notices, this.#table);
 
   constructor() {
+    this.#input.addEventListener("input", () => this.showStatus());
     this.#table.addEventListener("click", ({ target }) => {
       const node = target instanceof HTMLButtonElement && this.#status?.nodes.find(({ id }) => id === target.value);
       if (node) void (target.name === "drain" ? this.#drainNode(node) : this.#changeNode(node, "undrain"));
@@ -28,7 +37,9 @@ export class NodeTable {
     if (!status) return;
     if (status.nodes.some((node) => node.id === this.#failure?.nodeId && node.status === this.#failure.goal))
       this.#failure = undefined;
-    updateChildren(this.#table, renderTable(this.#createColumns(status), status.nodes));
+    this.#input.hidden = status.nodes.length <= MAX_UNFILTERED_NODE_COUNT;
+    const nodes = this.#input.hidden ? status.nodes : selectNodes(status.nodes, this.#input.value);
+    updateChildren(this.#table, renderTable(this.#createColumns(status), nodes));
     updateChildren(
       this.#notices,
       createElement("p", { class: "notice critical" }, this.#failure?.text ?? ""),
@@ -108,6 +119,20 @@ export class NodeTable {
       this.showStatus();
     });
   }
+}
+
+/**
+ * Returns the nodes that match every word of `search`, those that are not online first.
+ * @param {ClusterNode[]} nodes
+ * @param {string} search
+ */
+function selectNodes(nodes, search) {
+  const words = search.toLowerCase().split(/\s+/);
+  return nodes
+    .filter(({ id, site, roles, status }) =>
+      words.every((word) => [id, site, ...roles, status].join(" ").toLowerCase().includes(word)),
+    )
+    .toSorted((first, second) => Number(first.status === "online") - Number(second.status === "online"));
 }
 
 /**

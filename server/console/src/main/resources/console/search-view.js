@@ -1,12 +1,13 @@
 /** @import { Call, Snapshot } from "@callswitch/sdk" */
 import { sendRequest } from "./api.js";
-import { renderCallLink, renderPanel, renderTable, renderTruncated } from "./components.js";
+import { refreshOnInput, renderCallLink, renderPanel, renderTable, renderTruncated } from "./components.js";
 import { createElement, updateChildren } from "./dom.js";
 import { formatCount, formatFields } from "./format.js";
 import { fetchJournalPage } from "./lineage.js";
+import { addTenantColumn } from "./tenants.js";
 
 const MAX_ROW_COUNT = 50;
-const DEBOUNCE_MS = 150;
+
 /** Longer than the default, because each request makes the gateway visit every live call. */
 const REFRESH_INTERVAL_MS = 5000;
 const CALL_ID_SYNTAX = /^c\d+-\w+$/;
@@ -36,7 +37,6 @@ export function createSearchView(initialText) {
     placeholder: "Call id, number, agent, queue or attribute value",
   });
   const results = createElement("div");
-  let debounceTimer = 0;
 
   async function refreshContent() {
     const search = input.value.trim();
@@ -50,15 +50,13 @@ export function createSearchView(initialText) {
       `Showing ${calls.length} of ${formatCount(call_count)}, oldest first.`,
     );
     if (journal) caption.append(" The call ", renderCallLink(search), " has a journal.");
-    updateChildren(results, caption, renderTable(COLUMNS, calls));
+    updateChildren(results, caption, renderTable(addTenantColumn(COLUMNS), calls));
   }
 
   input.addEventListener("input", () => {
     history.replaceState(null, "", `#/calls?${new URLSearchParams({ search: input.value })}`);
-    clearTimeout(debounceTimer);
-    // The next periodic refresh repeats a failed search and shows its error.
-    debounceTimer = window.setTimeout(() => refreshContent().catch(() => {}), DEBOUNCE_MS);
   });
+  refreshOnInput(input, refreshContent);
   return {
     element: createElement("div", { class: "stack" }, input, renderPanel("Live calls", results)),
     refreshContent,

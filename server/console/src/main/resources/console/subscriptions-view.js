@@ -1,10 +1,11 @@
 /** @import { PartitionState, Subscription } from "@callswitch/sdk" */
 import { sendRequest } from "./api.js";
-import { renderPanel, renderStatus, renderTable, renderTruncated } from "./components.js";
+import { refreshOnInput, renderPanel, renderStatus, renderTable, renderTruncated } from "./components.js";
 import { createElement, updateChildren } from "./dom.js";
 import { formatCount, formatDuration, formatFields } from "./format.js";
 
-const MAX_ROW_COUNT = 100;
+/** Longer than the default, because each request makes the gateway visit every subscription. */
+const REFRESH_INTERVAL_MS = 2000;
 /** Well above the SDKs' acknowledgment interval of one second. */
 const LAGGING_SECONDS = 10;
 
@@ -14,7 +15,10 @@ const LAGGING_SECONDS = 10;
 const COLUMNS = [
   {
     title: "Application",
-    render: (row) => ("name" in row ? createElement("span", { class: "wrapped" }, row.application) : ""),
+    render: (row) =>
+      "name" in row
+        ? createElement("span", { class: "wrapped" }, [row.tenant, row.application].filter(Boolean).join("/"))
+        : "",
   },
   { title: "Name and filter", render: (row) => ("name" in row ? renderName(row) : `Partition ${row.partition}`) },
   { title: "Status", render: (row) => renderStatus(getStatus(row)) },
@@ -29,48 +33,34 @@ const COLUMNS = [
 export function createSubscriptionsView() {
   const input = createElement("input", {
     type: "search",
+    maxlength: 256,
     "aria-label": "Search subscriptions",
-    placeholder: "Application or subscription name",
+    placeholder: "Tenant, application or subscription name",
   });
   const results = createElement("div");
-  /** @type {Subscription[]} */
-  let subscriptions = [];
 
-  function showMatches() {
-    const text = input.value.trim().toLowerCase();
-    const matches = subscriptions.filter(({ application, name }) =>
-      `${application}/${name}`.toLowerCase().includes(text),
-    );
-    const rows = matches.slice(0, MAX_ROW_COUNT);
-    const caption = `Showing ${rows.length} of ${formatCount(matches.length)}, largest lag first`;
+  async function refreshContent() {
+    const search = input.value.trim();
+    /** @type {{subscriptions: Subscription[], match_count: number}} */
+    const { subscriptions, match_count } = await sendRequest("GET", "/v1/subscriptions", { application: "*", search });
+    if (search !== input.value.trim()) return;
+    const caption = `Showing ${subscriptions.length} of ${formatCount(match_count)}, largest lag first`;
     updateChildren(
       results,
       renderTable(
         COLUMNS,
-        rows.flatMap((row) => [row, ...(row.partition_states ?? [])]),
+        subscriptions.flatMap((row) => [row, ...(row.partition_states ?? [])]),
       ),
       createElement("p", { class: "muted" }, caption),
     );
   }
 
-  input.addEventListener("input", showMatches);
+  refreshOnInput(input, refreshContent);
   return {
     element: createElement("div", { class: "stack" }, input, renderPanel("Subscriptions", results)),
-    async refreshContent() {
-      subscriptions = (await fetchSubscriptions("")).sort((first, second) => second.lag_events - first.lag_events);
-      showMatches();
-    },
+    refreshContent,
+    refreshIntervalMs: REFRESH_INTERVAL_MS,
   };
-}
-
-/**
- * @param {string} after
- * @returns {Promise<Subscription[]>}
- */
-async function fetchSubscriptions(after) {
-  /** @type {{subscriptions: Subscription[], next_after?: string}} */
-  const page = await sendRequest("GET", "/v1/subscriptions", { application: "*", after });
-  return page.subscriptions.concat(page.next_after ? await fetchSubscriptions(page.next_after) : []);
 }
 
 /** @param {Subscription} subscription */

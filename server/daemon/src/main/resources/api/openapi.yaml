@@ -220,6 +220,10 @@ paths:
       security: [{token: [events]}, {token: [admin]}, {ticket: []}]
       parameters:
         - $ref: '#/components/parameters/application'
+        - name: search
+          in: query
+          description: Returns one page, with up to 100 subscriptions whose application or name contains this text, largest lag first.
+          schema: {type: string, maxLength: 256}
         - $ref: '#/components/parameters/after'
         - $ref: '#/components/parameters/page_limit'
       responses:

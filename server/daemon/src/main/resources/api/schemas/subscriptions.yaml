@@ -87,6 +87,7 @@ SubscriptionPage:
     subscriptions: {type: array, items: {$ref: '#/components/schemas/Subscription'}}
     has_more: {type: boolean}
     next_after: {$ref: '#/components/schemas/Name'}
+    match_count: {type: integer, minimum: 0, description: 'With `search`: how many subscriptions match.'}
 SeekPartition: {type: integer, minimum: 0, description: The only partition to move. The default is all.}
 OffsetSeek:
   type: object

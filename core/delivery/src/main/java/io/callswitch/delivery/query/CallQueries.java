@@ -48,6 +48,7 @@ public final class CallQueries {
     private final QueryQueue<Snapshot> agentSnapshotQueue;
     private final QueryQueue<Journal> journalQueue;
     private final QueryQueue<SubscriptionPage> listQueue;
+    private final QueryQueue<SubscriptionSearch.Matches> searchQueue;
     private final Worker snapshotWorker;
     private final Worker agentSnapshotWorker;
     private final Worker journalWorker;
@@ -68,6 +69,7 @@ public final class CallQueries {
                 "agent snapshot", MAX_RUNNING_AGENT_QUERIES, core, feed, settings, metrics, Snapshot::byteCount);
         journalQueue = createQueue("journal", CallQueries::countBytes);
         listQueue = createQueue("subscription list", SubscriptionPage::byteCount);
+        searchQueue = createQueue("subscription search", SubscriptionSearch.Matches::countBytes);
         snapshotWorker = core.createWorker("snapshot-query");
         agentSnapshotWorker = core.createWorker("snapshot-query");
         journalWorker = core.createWorker("journal-query");
@@ -135,6 +137,19 @@ public final class CallQueries {
                 new Object(),
                 onRead -> core.execute(
                         () -> onRead.accept(Result.of(feed.getSubscriptions().listLocal(owner, after, maxCount)))),
+                callback);
+    }
+
+    public void searchSubscriptions(
+            String application,
+            SubscriptionSearch.Query query,
+            Consumer<Result<Lease<SubscriptionSearch.Matches>>> callback) {
+        searchQueue.submitQuery(
+                application,
+                new Object(),
+                onRead -> core.execute(() -> new SubscriptionSearch(
+                                core, feed.getSubscriptions(), query, matches -> onRead.accept(Result.of(matches)))
+                        .searchAfter("")),
                 callback);
     }
 

@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.format.DateTimeParseException;
 import java.util.List;
+import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
@@ -18,7 +19,18 @@ import tools.jackson.databind.JsonNode;
 final class Inputs {
     private static final Pattern DIGITS = Pattern.compile("[0-9]{1,18}");
 
+    private static final int MAX_SEARCH_LENGTH = 256;
+
     private Inputs() {}
+
+    /** Returns the parameter {@code search}, or an empty string. */
+    static String parseSearchText(Exchange exchange) {
+        String text = Objects.requireNonNullElse(exchange.getQueryParameter("search"), "");
+        if (text.length() > MAX_SEARCH_LENGTH) {
+            throw createInvalidRequest("\"search\" must have at most " + MAX_SEARCH_LENGTH + " characters.");
+        }
+        return text;
+    }
 
     /** Returns whether the query parameter {@code name} selects the request's principal, so that every route takes it. */
     static boolean isCredentialParameter(String name) {

@@ -11,11 +11,9 @@ import io.callswitch.server.http.Exchange;
 import io.callswitch.server.http.Router;
 import io.netty.handler.codec.http.HttpMethod;
 import java.util.List;
-import java.util.Objects;
 
 /** Serves snapshots of the live calls. */
 record SnapshotRoutes(CallQueries queries, JsonArrayResponse.Factory responses) {
-    private static final int MAX_SEARCH_LENGTH = 256;
 
     SnapshotRoutes(CallQueries queries) {
         this(queries, new JsonArrayResponse.Factory());
@@ -32,17 +30,11 @@ record SnapshotRoutes(CallQueries queries, JsonArrayResponse.Factory responses) 
         queries.readSnapshot(
                 exchange.getPrincipal().application(),
                 filter,
-                parseSearch(exchange),
+                new CallSearch(
+                        Inputs.parseSearchText(exchange),
+                        exchange.getPrincipal().redaction()),
                 limit,
                 responses.createResponder(exchange, SnapshotRoutes::createBody));
-    }
-
-    private static CallSearch parseSearch(Exchange exchange) {
-        String text = Objects.requireNonNullElse(exchange.getQueryParameter("search"), "");
-        if (text.length() > MAX_SEARCH_LENGTH) {
-            throw Inputs.createInvalidRequest("\"search\" must have at most " + MAX_SEARCH_LENGTH + " characters.");
-        }
-        return new CallSearch(text, exchange.getPrincipal().redaction());
     }
 
     private static JsonArrayResponse.Body<LiveCall> createBody(CallQueries.Snapshot snapshot, Redaction redaction) {

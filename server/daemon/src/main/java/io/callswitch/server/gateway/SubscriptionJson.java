@@ -1,5 +1,6 @@
 package io.callswitch.server.gateway;
 
+import io.callswitch.delivery.query.SubscriptionSearch;
 import io.callswitch.delivery.subscription.Acknowledgment;
 import io.callswitch.feed.Partitioning;
 import io.callswitch.feed.Subscription;
@@ -126,6 +127,16 @@ final class SubscriptionJson {
         };
         return new JsonArrayResponse.Body<>(
                 propertyWriter, "subscriptions", page.subscriptions(), SubscriptionJson::renderSubscription);
+    }
+
+    static JsonArrayResponse.Body<Subscription> createSearchBody(SubscriptionSearch.Matches matches) {
+        return new JsonArrayResponse.Body<>(
+                generator -> generator
+                        .writeBooleanProperty("has_more", false)
+                        .writeNumberProperty("match_count", matches.matchCount()),
+                "subscriptions",
+                matches.subscriptions(),
+                SubscriptionJson::renderSubscription);
     }
 
     private static void writeSubscription(JsonGenerator generator, Subscription subscription) {

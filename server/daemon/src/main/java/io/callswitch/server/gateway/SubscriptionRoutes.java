@@ -1,6 +1,7 @@
 package io.callswitch.server.gateway;
 
 import io.callswitch.delivery.Gateway;
+import io.callswitch.delivery.query.SubscriptionSearch;
 import io.callswitch.delivery.subscription.Acknowledgment;
 import io.callswitch.feed.Partitioning;
 import io.callswitch.feed.Subscription;
@@ -18,10 +19,12 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
 /** Creates, reads, changes, acknowledges, moves and deletes subscriptions. */
 record SubscriptionRoutes(Gateway gateway, CallHistory history, JsonArrayResponse.Factory responses) {
+    private static final int MAX_SEARCH_COUNT = 100;
     private static final int MAX_PAGE_SIZE = 1000;
     private static final List<String> POSITION_FIELDS = List.of("offset", "start", "time");
     private static final List<String> SEEK_FIELDS = List.of("offset", "start", "time", "partition");
@@ -81,6 +84,10 @@ record SubscriptionRoutes(Gateway gateway, CallHistory history, JsonArrayRespons
     private void listSubscriptions(Exchange exchange) {
         String application = authorizeApplication(exchange);
         boolean listsAll = "*".equals(exchange.getQueryParameter("application"));
+        if (exchange.getQueryParameter("search") != null) {
+            searchSubscriptions(exchange, listsAll ? null : application);
+            return;
+        }
         String after = Objects.requireNonNullElse(exchange.getQueryParameter("after"), "");
         int limit = (int)
                 Inputs.parseQueryInteger(exchange, "limit", 1, MAX_PAGE_SIZE).orElse(MAX_PAGE_SIZE);
@@ -91,6 +98,20 @@ record SubscriptionRoutes(Gateway gateway, CallHistory history, JsonArrayRespons
                         after,
                         limit,
                         responses.createResponder(exchange, (page, _) -> SubscriptionJson.createPageBody(page)));
+    }
+
+    private void searchSubscriptions(Exchange exchange, @Nullable String owner) {
+        if (exchange.getQueryParameter("after") != null) {
+            throw Inputs.createInvalidRequest("A request with \"search\" has one page, and so no \"after\".");
+        }
+        int limit = (int)
+                Inputs.parseQueryInteger(exchange, "limit", 1, MAX_SEARCH_COUNT).orElse(MAX_SEARCH_COUNT);
+        gateway.getQueries()
+                .searchSubscriptions(
+                        exchange.getPrincipal().application(),
+                        new SubscriptionSearch.Query(owner, Inputs.parseSearchText(exchange), limit),
+                        responses.createResponder(
+                                exchange, (matches, _) -> SubscriptionJson.createSearchBody(matches)));
     }
 
     private void putSubscription(Exchange exchange) {
