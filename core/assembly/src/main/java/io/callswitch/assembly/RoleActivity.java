@@ -68,6 +68,11 @@ record RoleActivity(
     }
 
     @Override
+    public boolean areOtherGatewaysSaturated() {
+        return gateway != null && gateway.arePeersSaturated();
+    }
+
+    @Override
     public long getTrunkDelayMicros() {
         return shards == null ? 0 : shards.getDelayMicros();
     }

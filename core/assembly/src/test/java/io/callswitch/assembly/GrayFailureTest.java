@@ -115,7 +115,7 @@ class GrayFailureTest {
             }
         }
         meter.measureStallMicros(() -> {}, 2 * SECOND);
-        meter.measureStallMicros(() -> slowStreams.forEach(stream -> stream.writable = false), 6 * SECOND);
+        meter.measureStallMicros(() -> slowStreams.forEach(stream -> stream.writable = false), 3 * SECOND);
         assertThat(slowStreams).allMatch(stream -> !stream.events.isEmpty());
         assertThat(slowStreams)
                 .filteredOn(stream -> stream.errors.contains(ErrorCode.UNAVAILABLE))

@@ -407,6 +407,7 @@ public final class Controller implements ClusterView {
         sites.onTick(nowMicros);
         health.onTick(activity, isReady(), nowMicros);
         local.setDiskLow(activity.lacksDiskSpaceForShards());
+        local.setOtherGatewaysSaturated(activity.areOtherGatewaysSaturated());
         local.updateAvailability();
         submitter.onTick(nowMicros);
         collector.onTick(nowMicros);

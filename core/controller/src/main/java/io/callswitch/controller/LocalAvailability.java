@@ -60,6 +60,7 @@ final class LocalAvailability {
     private boolean stopping;
     private boolean handingOff;
     private boolean refusingStreams;
+    private boolean otherGatewaysSaturated;
     private long nextGroupScanMicros = Long.MIN_VALUE;
     private long relayStartMicros;
     private long feedLeadershipStartMicros;
@@ -124,6 +125,10 @@ final class LocalAvailability {
         this.diskLow = diskLow;
     }
 
+    void setOtherGatewaysSaturated(boolean saturated) {
+        otherGatewaysSaturated = saturated;
+    }
+
     void setWarmingUp(boolean warmingUp) {
         this.warmingUp = warmingUp;
     }
@@ -172,7 +177,7 @@ final class LocalAvailability {
         }
         boolean avoidsWork = availability.getDraining() || health.getHealth() != Health.HEALTHY;
         boolean refusedStreams = refusingStreams;
-        refusingStreams = availability.getDraining() || (avoidsWork && hasBetterGateways());
+        refusingStreams = availability.getDraining() || (avoidsWork && hasBetterGateways() && !otherGatewaysSaturated);
         peers.announceAvailability(availability, gatewayIds, nowMicros);
         replication.setAvoidLeadership(avoidsWork || diskLow || mover.isVotingOnly());
         if (!availability.equals(previous) || refusingStreams != refusedStreams) {

@@ -44,6 +44,11 @@ public interface NodeActivity {
         return 0;
     }
 
+    /** Returns whether the node is a gateway, and most of the others are too short of CPU time to take its streams. */
+    default boolean areOtherGatewaysSaturated() {
+        return false;
+    }
+
     /** Returns how long a trunk's message and its answer take, or 0 if the node has no trunk. */
     default long getTrunkDelayMicros() {
         return 0;

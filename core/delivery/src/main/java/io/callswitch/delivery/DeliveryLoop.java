@@ -67,7 +67,7 @@ public final class DeliveryLoop {
                     stream,
                     "Application \"%s\" is at this gateway's limit of %d streams that are connecting or catching up."
                             .formatted(application, settings.maxStartingStreams()));
-        } else if (fanOut.getDelayMicros() > MAX_ADMISSION_DELAY_MICROS) {
+        } else if (fanOut.getDelayMicros() > MAX_ADMISSION_DELAY_MICROS && !registry.arePeersSaturated()) {
             refuseAdmission(stream, "This gateway is %d ms behind the feed.".formatted(fanOut.getDelayMicros() / 1000));
         } else {
             new StreamOpener(this, registry, stream, request, sink).start();

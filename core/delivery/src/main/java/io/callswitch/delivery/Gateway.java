@@ -56,7 +56,7 @@ public final class Gateway {
         registry = new StreamRegistry(
                 core, feed, environment.network().getFormats(), this::closeStreams, this::drainStreams);
         metrics = new DeliveryMetrics(environment.metrics(), nodeClocks);
-        var limits = new GatewayLimits();
+        var limits = new GatewayLimits(schedulers.size());
         var unmatchedRanges = new UnmatchedRangeTable();
         var recentPages = new RecentPages(feed.getEndOffset(), settings.recentBytes());
         loops = schedulers.stream()
@@ -82,6 +82,11 @@ public final class Gateway {
      */
     public void startBalancer(Environment environment, ClusterView cluster, BooleanSupplier hasBetterGateways) {
         new StreamBalancer(environment, cluster, feed, registry, loops, () -> warmingUp, hasBetterGateways).start();
+    }
+
+    /** Returns whether most other gateways are short of CPU time. May be called from any thread. */
+    public boolean arePeersSaturated() {
+        return registry.arePeersSaturated();
     }
 
     /** While {@code warmingUp}, the other gateways move no stream to this one. May be called from any thread. */

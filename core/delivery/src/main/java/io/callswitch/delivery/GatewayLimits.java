@@ -18,8 +18,18 @@ public final class GatewayLimits {
     private static final int FILTER_COPY_COUNT = 4;
 
     private final SharedBudget<String> filterBudget = new SharedBudget<>();
+    private final int loopCount;
     private final AtomicInteger activeLoopCount = new AtomicInteger();
     private final Map<String, Integer> startingCountsByApplication = new ConcurrentHashMap<>();
+
+    GatewayLimits(int loopCount) {
+        this.loopCount = loopCount;
+    }
+
+    /** Returns the number of loops, with or without streams. */
+    public int getLoopCount() {
+        return loopCount;
+    }
 
     /** Changes the number of loops that have streams. */
     void addActiveLoops(int delta) {

@@ -20,6 +20,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class StreamBalancerTest implements ClusterView {
     private static final List<String> NODE_IDS = List.of("a", "b", "c");
@@ -198,6 +199,54 @@ class StreamBalancerTest implements ClusterView {
         runSeconds(10);
 
         assertThat(reconnectCount).isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void closesNoStreamUntilTheOtherGatewaysHaveCapacity(boolean degradedByDelivery) {
+        NODE_IDS.forEach(nodeId -> simulation.getMachine(nodeId).setSaturated(true));
+        addClients(/* failsOver= */ true);
+        runSeconds(3);
+
+        slowInDelivery = degradedByDelivery;
+        healthByNodeId.put("a", Health.DEGRADED);
+        for (int second = 0; second < 10; second++) {
+            gateways.getFirst().submitToCore(listeners.getFirst());
+            runSeconds(1);
+        }
+        assertThat(reconnectCount).isZero();
+        assertThat(gateways.getFirst().gateway.arePeersSaturated()).isTrue();
+
+        List.of("b", "c").forEach(nodeId -> simulation.getMachine(nodeId).setSaturated(false));
+        runSeconds(5);
+        assertThat(clients).noneMatch(client -> client.gatewayIndex == 0);
+    }
+
+    @Test
+    void givesStreamsToARecoveringGatewayWhileTheOthersAreSaturated() {
+        healthByNodeId.put("c", Health.RECOVERING);
+        List.of("a", "b").forEach(nodeId -> simulation.getMachine(nodeId).setSaturated(true));
+        addClients(/* failsOver= */ true);
+
+        runSeconds(15);
+
+        assertThat(clients).noneMatch(client -> client.gatewayIndex == 1);
+        assertThat(clients).filteredOn(client -> client.gatewayIndex == 2).hasSizeGreaterThan(clients.size() / 5);
+    }
+
+    @Test
+    void givesASingleTargetOnlyAQuarterOfTheCostInEachStep() {
+        gateways.getLast().gateway.setWarmingUp(true);
+        addClients(/* failsOver= */ true);
+        runSeconds(4);
+        double initialCost = gateways.getFirst().getMetric("stream_cost");
+
+        degradeDelivery();
+        runSteps(12);
+        healthByNodeId.put("a", Health.RECOVERING);
+        runSeconds(2);
+
+        assertThat(gateways.get(1).getMetric("stream_cost")).isBetween(0.45 * initialCost, 0.56 * initialCost);
     }
 
     @ParameterizedTest

@@ -7,10 +7,14 @@ import java.util.function.Consumer;
 
 /** Decides whether the local replica may serve consumers. */
 final class Availability {
+    /** A replica that is short of CPU time reads its leader's messages late, and takes that for the leader's loss. */
+    private static final long OVERLOAD_TIMEOUT_MICROS = 15_000_000;
+
     private final Environment environment;
     private final long leaderlessTimeoutMicros;
     private final FeedListener listener;
-    private long deadlineMicros = Long.MIN_VALUE;
+    private long caughtUpMicros = Long.MIN_VALUE;
+    private boolean overloaded;
     private boolean available;
 
     Availability(Environment environment, long leaderlessTimeoutMicros, FeedListener listener) {
@@ -37,14 +41,27 @@ final class Availability {
     void update(boolean logCaughtUp, boolean storeComplete) {
         long nowMicros = environment.scheduler().getMonotonicMicros();
         if (logCaughtUp) {
-            deadlineMicros = nowMicros + leaderlessTimeoutMicros;
+            caughtUpMicros = nowMicros;
         }
-        setAvailable(storeComplete && nowMicros <= deadlineMicros);
+        long timeoutMicros = overloaded && available ? OVERLOAD_TIMEOUT_MICROS : leaderlessTimeoutMicros;
+        setAvailable(storeComplete && nowMicros - timeoutMicros <= caughtUpMicros);
+    }
+
+    /** See {@link Feed#setGatewaysOverloaded}. */
+    void setOverloaded(boolean newOverloaded) {
+        overloaded = newOverloaded;
+    }
+
+    /** Reports that the replica reaches neither a leader nor a majority of the voters. */
+    void onIsolated() {
+        if (!overloaded) {
+            reset();
+        }
     }
 
     /** Makes the replica unavailable until its log has caught up again. */
     void reset() {
-        deadlineMicros = Long.MIN_VALUE;
+        caughtUpMicros = Long.MIN_VALUE;
         setAvailable(false);
     }
 

@@ -18,6 +18,12 @@ public interface Feed {
     /** Returns whether this replica follows a leader and holds every retained event after {@link #getBackfillEndOffset}. An election keeps it true. */
     boolean isAvailable();
 
+    /**
+     * While {@code overloaded}, a replica that is available stays so for longer without a leader, since its consumers have no better
+     * gateway. It is then only behind, like any slow replica: reads of the latest state and all writes still need a commit.
+     */
+    default void setGatewaysOverloaded(boolean overloaded) {}
+
     /** Returns the last offset that this replica has applied. */
     long getEndOffset();
 

@@ -143,6 +143,11 @@ public final class FeedReplica implements Feed {
     }
 
     @Override
+    public void setGatewaysOverloaded(boolean overloaded) {
+        availability.setOverloaded(overloaded);
+    }
+
+    @Override
     public long getEndOffset() {
         return machine.getState().getEndOffset();
     }
@@ -353,7 +358,7 @@ public final class FeedReplica implements Feed {
     private void resetAvailabilityIfIsolated() {
         ReplicatedLog log = machine.getLog();
         if (log != null && log.isIsolated()) {
-            availability.reset();
+            availability.onIsolated();
         }
     }
 

@@ -291,6 +291,19 @@ class ReplicaRecoveryTest {
     }
 
     @Test
+    void replicaWithoutALeaderStaysAvailableForLongerWhileAllGatewaysAreOverloaded() {
+        var cluster = new FeedCluster(7, FeedCluster.SMALL_SETTINGS);
+        FeedReplica feed = cluster.getFeed("gateway-4");
+        feed.setGatewaysOverloaded(true);
+        cluster.simulation.getNetwork().isolate("gateway-4");
+
+        cluster.simulation.runFor(14_000_000);
+        assertThat(feed.isAvailable()).isTrue();
+        cluster.simulation.runFor(3_000_000);
+        assertThat(feed.isAvailable()).isFalse();
+    }
+
+    @Test
     void gatewayWithAStalledDiskBecomesUnavailableAndCostsOnlyItself() {
         var cluster = new FeedCluster(7, FeedCluster.SMALL_SETTINGS);
         cluster.getMachine("gateway-4").getDisk().setStalled(true);

@@ -160,7 +160,7 @@ class AdmissionTest {
                 .mapToObj(shard -> saturated.createCallIn(shard).getCallId())
                 .toList();
         runFlows(4, new RequestFlow(saturated, "router", "", 1000, saturated::createOriginate));
-        TestCluster.SWITCH_IDS.forEach(id -> saturated.getMachine(id).saturateThreads());
+        TestCluster.SWITCH_IDS.forEach(id -> saturated.getMachine(id).setSaturated(true));
         runAgainstCapacity(saturated, liveCallIds, capacity, 3);
 
         RequestFlow surge = runAgainstCapacity(saturated, liveCallIds, capacity, 3);

@@ -164,6 +164,22 @@ class EventConsumerTest extends ScriptedCluster {
         }
     }
 
+    @Test
+    void staysOnSilentGatewayWhileTheOthersAreSilentToo() throws Exception {
+        try (var client =
+                configureClient().failoverTimeout(Duration.ofMillis(200)).build()) {
+            var consumer = configureStream(client).listener(disconnectRecorder).start(this::recordEvent);
+            second.pause();
+            first.takeRequest().startStream(0, 41);
+            assertThat(consumer.getReadiness().join()).isEqualTo(41);
+            first.pause();
+
+            Thread.sleep(1_000);
+
+            assertThat(disconnectReasons).isEmpty();
+        }
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
     void leavesSlowGatewayThatStillSends(boolean reportsDegradation) throws Exception {

@@ -56,8 +56,7 @@ public final class EventLoopScheduler implements Scheduler, AutoCloseable {
         this.barrier = new RoundBarrier(roundClock, pacer);
         this.gaps = new RoundGaps(roundClock);
         this.fatalErrorHandler = fatalErrorHandler;
-        this.parallelRunner =
-                new ParallelRunner(name + "-helper", Runtime.getRuntime().availableProcessors());
+        this.parallelRunner = new ParallelRunner(name + "-helper", HelperPermits.PROCESS);
         this.cycles = new CycleRunner(this, pacer, barrier, gaps, cycleListener);
         this.eventLoop = cycles.getLoop();
         // The first task starts the thread.

@@ -27,9 +27,12 @@ final class ParallelRunner implements AutoCloseable {
 
     private final int threadCount;
     private final ForkJoinPool helpers;
+    private final HelperPermits permits;
+    private volatile long lastRunNanos = System.nanoTime() - Long.MAX_VALUE / 2;
 
-    ParallelRunner(String name, int coreCount) {
-        threadCount = Math.min(coreCount, MAX_THREAD_COUNT);
+    ParallelRunner(String name, HelperPermits permits) {
+        this.permits = permits;
+        threadCount = Math.min(permits.getCoreCount(), MAX_THREAD_COUNT);
         helpers = new ForkJoinPool(
                 Math.max(1, threadCount - 1),
                 pool -> {
@@ -50,6 +53,11 @@ final class ParallelRunner implements AutoCloseable {
                 },
                 /* handler= */ null,
                 /* asyncMode= */ false);
+        permits.addRunner(this);
+    }
+
+    boolean hasRunSince(long startNanos) {
+        return lastRunNanos - startNanos > 0;
     }
 
     int countParts(long estimatedMicros) {
@@ -69,25 +77,33 @@ final class ParallelRunner implements AutoCloseable {
             }
             finishedParts.release(claimedCount);
         };
-        runOnThreads(Math.min(partCount / MIN_PARTS_PER_THREAD, threadCount), claimParts);
+        lastRunNanos = System.nanoTime();
+        int maxHelperCount = Math.min(partCount / MIN_PARTS_PER_THREAD, threadCount) - 1;
+        startHelpers(maxHelperCount > 0 ? permits.acquirePermits(maxHelperCount, lastRunNanos) : 0, claimParts);
+        claimParts.run();
         finishedParts.acquireUninterruptibly(partCount);
     }
 
     /** The first helper wakes the others, so that the calling thread makes only one system call. */
-    private void runOnThreads(int count, Runnable task) {
-        if (count > 1) {
-            helpers.execute(() -> {
-                for (int helperCount = 1; helperCount < count - 1; helperCount++) {
-                    helpers.execute(task);
-                }
-                task.run();
-            });
+    private void startHelpers(int helperCount, Runnable task) {
+        if (helperCount == 0) {
+            return;
         }
-        task.run();
+        Runnable helperTask = () -> {
+            task.run();
+            permits.releasePermit();
+        };
+        helpers.execute(() -> {
+            for (int startedCount = 1; startedCount < helperCount; startedCount++) {
+                helpers.execute(helperTask);
+            }
+            helperTask.run();
+        });
     }
 
     @Override
     public void close() {
+        permits.removeRunner(this);
         helpers.close();
     }
 }

@@ -10,8 +10,8 @@ import org.junit.jupiter.api.Test;
 class ParallelRunnerTest {
     @Test
     void dividesOnlyLargeWorkOnSeveralCores() {
-        try (var oneCore = new ParallelRunner("helper", 1);
-                var fourCores = new ParallelRunner("helper", 4)) {
+        try (var oneCore = new ParallelRunner("helper", new HelperPermits(1));
+                var fourCores = new ParallelRunner("helper", new HelperPermits(4))) {
             assertThat(oneCore.countParts(1_000_000)).isEqualTo(1);
             assertThat(fourCores.countParts(1000)).isEqualTo(1);
             assertThat(fourCores.countParts(1_000_000)).isEqualTo(16);
@@ -22,7 +22,7 @@ class ParallelRunnerTest {
     void runsPartsAtTheSameTime() {
         var bothStarted = new Phaser(2);
         Set<Thread> threads = ConcurrentHashMap.newKeySet();
-        try (var runner = new ParallelRunner("helper", 2)) {
+        try (var runner = new ParallelRunner("helper", new HelperPermits(2))) {
             runner.runParts(4, _ -> {
                 threads.add(Thread.currentThread());
                 bothStarted.arriveAndAwaitAdvance();
@@ -34,11 +34,29 @@ class ParallelRunnerTest {
     @Test
     void runsEachPartOnceBeforeItReturns() {
         int[] runCounts = new int[16];
-        try (var runner = new ParallelRunner("helper", 4)) {
+        try (var runner = new ParallelRunner("helper", new HelperPermits(4))) {
             for (int expectedCount = 1; expectedCount <= 1000; expectedCount++) {
                 runner.runParts(runCounts.length, index -> runCounts[index]++);
                 assertThat(runCounts).containsOnly(expectedCount);
             }
+        }
+    }
+
+    @Test
+    void leavesACoreForTheCoreThreadAndForEachActiveLoop() {
+        var permits = new HelperPermits(8);
+        try (var first = new ParallelRunner("helper", permits);
+                var second = new ParallelRunner("helper", permits);
+                var _ = new ParallelRunner("helper", permits)) {
+            long startNanos = System.nanoTime();
+            first.runParts(1, _ -> {});
+            second.runParts(1, _ -> {});
+
+            assertThat(permits.acquirePermits(3, startNanos)).isEqualTo(3);
+            assertThat(permits.acquirePermits(7, startNanos)).isEqualTo(2);
+            assertThat(permits.acquirePermits(7, startNanos)).isZero();
+            permits.releasePermit();
+            assertThat(permits.acquirePermits(7, startNanos)).isEqualTo(1);
         }
     }
 }

@@ -20,6 +20,8 @@ public final class SimulatedMachine {
     private DelayRange workerDelay = new DelayRange(50, 1_000);
     private long wallOffsetMicros = WALL_ORIGIN_MICROS;
     private boolean saturated;
+    private long saturatedMicros;
+    private long saturationChangeMicros;
     private Release release = Release.CURRENT;
     private @Nullable SimulatedProcess process;
 
@@ -106,9 +108,15 @@ public final class SimulatedMachine {
         workerDelay = delay;
     }
 
-    /** From now on, the machine's threads report that they are always busy. Their tasks take no longer. */
-    public void saturateThreads() {
-        saturated = true;
+    /** While {@code newSaturated}, the machine's threads report that they are always busy. Their speed does not change. */
+    public void setSaturated(boolean newSaturated) {
+        saturatedMicros = getSaturatedMicros();
+        saturationChangeMicros = simulation.getNowMicros();
+        saturated = newSaturated;
+    }
+
+    long getSaturatedMicros() {
+        return saturatedMicros + (saturated ? simulation.getNowMicros() - saturationChangeMicros : 0);
     }
 
     /** Sets the release of the processes that start from now on. */
@@ -118,10 +126,6 @@ public final class SimulatedMachine {
 
     Release getRelease() {
         return release;
-    }
-
-    boolean isSaturated() {
-        return saturated;
     }
 
     DelayRange getWorkerDelay() {

@@ -45,13 +45,13 @@ final class SimulatedScheduler implements Scheduler {
     }
 
     @Override
-    public long getWallMicros() {
-        return process.getMachine().getWallMicros();
+    public long getBusyMicros() {
+        return process.getMachine().getSaturatedMicros();
     }
 
     @Override
-    public long getBusyMicros() {
-        return process.getMachine().isSaturated() ? simulation.getNowMicros() : 0;
+    public long getWallMicros() {
+        return process.getMachine().getWallMicros();
     }
 
     @Override

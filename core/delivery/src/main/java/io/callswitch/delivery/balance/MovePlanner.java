@@ -30,11 +30,15 @@ final class MovePlanner {
         return localCost - mean > Math.max(MIN_EXCESS_COST, TOLERANCE * mean) ? localCost - mean : 0;
     }
 
-    /** Returns whether the imbalance is large enough to begin moving streams. Each move delays its stream, and the costs vary. */
-    static boolean isImbalanceLarge(long localCost, Map<String, Long> costsByTargetId) {
+    /** Returns whether {@code localCost} is high enough to begin moving streams. Each move delays its stream, and the costs vary. */
+    static boolean isFarAboveMean(long localCost, Map<String, Long> costsByTargetId) {
+        return localCost > (1 + START_TOLERANCE) * computeMean(localCost, costsByTargetId);
+    }
+
+    /** Returns whether a target has so little cost that it has probably restarted. */
+    static boolean hasNearlyIdleTarget(long localCost, Map<String, Long> costsByTargetId) {
         double mean = computeMean(localCost, costsByTargetId);
-        return localCost > (1 + START_TOLERANCE) * mean
-                || costsByTargetId.values().stream().anyMatch(cost -> cost < (1 - 2 * START_TOLERANCE) * mean);
+        return costsByTargetId.values().stream().anyMatch(cost -> cost < (1 - 2 * START_TOLERANCE) * mean);
     }
 
     /**

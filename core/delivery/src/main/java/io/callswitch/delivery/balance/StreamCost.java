@@ -2,6 +2,12 @@ package io.callswitch.delivery.balance;
 
 /** Estimates what one stream costs its gateway per second, in units of one delivered event. */
 public final class StreamCost {
+    /**
+     * A stream with a higher rate needs a large part of a link, and so takes long to recover from a reconnect. It is not moved for
+     * balance, and its cost counts only up to this rate, or it would displace every other stream of its gateway.
+     */
+    static final long MAX_MOVABLE_EVENT_RATE = 50_000;
+
     /** Heartbeats, acknowledgments and memory. */
     private static final long IDLE_COST = 50;
 
@@ -31,7 +37,9 @@ public final class StreamCost {
             eventCount = 0;
         }
         eventRate = Math.round(matchFraction * feedEventsPerSecond);
-        return IDLE_COST + eventRate + WRITE_COST * Math.min(eventRate, MAX_WRITES_PER_SECOND);
+        return IDLE_COST
+                + Math.min(eventRate, MAX_MOVABLE_EVENT_RATE)
+                + WRITE_COST * Math.min(eventRate, MAX_WRITES_PER_SECOND);
     }
 
     /** Returns the events per second of the live stream, as of the last sample. */

@@ -42,12 +42,8 @@ final class StreamMover {
         this.loop = loop;
     }
 
-    List<Sample> getSamples() {
-        return samples;
-    }
-
-    long getBusyMicros() {
-        return loop.getScheduler().getBusyMicros();
+    static List<Sample> listSamples(List<StreamMover> movers) {
+        return movers.stream().flatMap(mover -> mover.samples.stream()).toList();
     }
 
     void requestSample(double feedEventsPerSecond) {

@@ -18,7 +18,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
  *
  * <p>Each commit of the feed starts a fan-out of the live group, which ends at the offset that the feed had at its start. The
  * commits that arrive meanwhile share the next one. A loop that is short of time therefore keeps its live group, and makes
- * fewer and larger writes.
+ * fewer and larger writes. {@link WritePacer} has the same effect before the loop is short of time.
  */
 public final class FanOut {
     /** The limit on the time of the live group in one cycle, and on that of all others, in turns. */
@@ -46,6 +46,7 @@ public final class FanOut {
     private final ReaderGroup liveGroup;
     private final LaggingGroups laggingGroups;
     private final BarrierScanners scanners = new BarrierScanners();
+    private final WritePacer pacer;
     private final CycleEndTask runTask;
     private final AtomicBoolean runSubmitted = new AtomicBoolean();
 
@@ -55,6 +56,7 @@ public final class FanOut {
     private int openingStreamCount;
     private boolean hasStreams;
     private boolean running;
+    private boolean delayedRunScheduled;
 
     /** The offset at which the running fan-out ends. */
     private long fanOutEndOffset;
@@ -69,7 +71,7 @@ public final class FanOut {
     private volatile long sentOffset;
     private volatile int laggingStreamCount;
     private volatile long lagGrowth;
-    private volatile long busyUntilMicros = Long.MIN_VALUE;
+    private volatile long lastBusyMicros = Long.MIN_VALUE;
 
     public FanOut(LoopContext context, RecentPages recentPages) {
         this.context = context;
@@ -92,6 +94,7 @@ public final class FanOut {
                 /* application= */ "",
                 /* timedAfterOffset= */ 0);
         laggingGroups = new LaggingGroups(context, liveGroup, loader);
+        pacer = new WritePacer(context.limits());
         runTask = new CycleEndTask(context.scheduler(), this::runCycle);
     }
 
@@ -124,7 +127,12 @@ public final class FanOut {
 
     /** Returns whether a recent cycle ended with many lagging streams, or in a long fan-out. Thread-safe. */
     public boolean isBusy() {
-        return context.scheduler().getMonotonicMicros() < busyUntilMicros;
+        return wasBusyWithin(BUSY_DURATION_MICROS);
+    }
+
+    /** Returns whether a cycle of the last {@code durationMicros} ended as {@link #isBusy} describes. Thread-safe. */
+    public boolean wasBusyWithin(long durationMicros) {
+        return context.scheduler().getMonotonicMicros() - durationMicros < lastBusyMicros;
     }
 
     public BarrierScanners getScanners() {
@@ -230,7 +238,7 @@ public final class FanOut {
         laggingStreamCount = laggingGroups.countStreams();
         lagGrowth = laggingStreamCount == 0 ? 0 : Math.max(0, growth);
         if (laggingStreamCount >= BUSY_STREAM_COUNT || getDelayMicros() >= BUSY_DELAY_MICROS) {
-            busyUntilMicros = context.scheduler().getMonotonicMicros() + BUSY_DURATION_MICROS;
+            lastBusyMicros = context.scheduler().getMonotonicMicros();
         }
     }
 
@@ -247,9 +255,8 @@ public final class FanOut {
             return false;
         }
         long endOffset = recentPages.getEndOffset();
-        if (fanOutEndOffset <= liveGroup.getOffset()) {
-            fanOutEndOffset = endOffset;
-            fanOutStartMicros = context.scheduler().getMonotonicMicros();
+        if (fanOutEndOffset <= liveGroup.getOffset() && liveGroup.getOffset() < endOffset) {
+            startFanOut(endOffset);
         }
         long startOffset = liveGroup.getOffset();
         while (liveGroup.getOffset() < fanOutEndOffset && !budget.isSpent()) {
@@ -265,6 +272,22 @@ public final class FanOut {
         return liveGroup.getOffset() > startOffset;
     }
 
+    /** Starts a fan-out through {@code endOffset}, or else schedules a cycle for the time at which the pacer allows one. */
+    private void startFanOut(long endOffset) {
+        long nowMicros = context.scheduler().getMonotonicMicros();
+        long delayMicros = pacer.getDelayMicros(nowMicros);
+        if (delayMicros == 0) {
+            fanOutEndOffset = endOffset;
+            fanOutStartMicros = nowMicros;
+        } else if (!delayedRunScheduled) {
+            delayedRunScheduled = true;
+            context.scheduler().schedule(delayMicros, () -> {
+                delayedRunScheduled = false;
+                requestRun();
+            });
+        }
+    }
+
     /** Makes all writes that are due after {@code pages}, and returns the estimated time. */
     private long makeLiveStep(List<EventPage> pages) {
         WorkBudget work = WorkBudget.createUnlimited();
@@ -276,6 +299,7 @@ public final class FanOut {
             liveGroup.sendAllEvents(work);
             context.metrics().fanOuts.increment();
         }
+        pacer.recordWrites(work.getWriteCount(), fanOutStartMicros);
         return 1 + work.getUsedMicros();
     }
 

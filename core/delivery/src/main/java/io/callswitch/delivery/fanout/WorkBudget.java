@@ -12,6 +12,7 @@ final class WorkBudget {
 
     private final long limitMicros;
     private long usedMicros;
+    private int writeCount;
 
     WorkBudget(long limitMicros) {
         this.limitMicros = limitMicros;
@@ -29,6 +30,10 @@ final class WorkBudget {
         return usedMicros;
     }
 
+    int getWriteCount() {
+        return writeCount;
+    }
+
     void chargeMicros(long micros) {
         usedMicros += micros;
     }
@@ -38,6 +43,7 @@ final class WorkBudget {
     }
 
     void chargeWrite(long byteCount) {
+        writeCount++;
         usedMicros += MICROS_PER_WRITE + byteCount / WRITTEN_BYTES_PER_MICROSECOND;
     }
 }

@@ -49,6 +49,7 @@ public final class StreamRegistry implements FeedListener {
 
     private final Set<SubscriptionKey> partitionedKeys = new LinkedHashSet<>();
     private volatile String gatewayUrl = "";
+    private volatile boolean peersSaturated;
     private boolean draining;
     private boolean degraded;
 
@@ -102,6 +103,16 @@ public final class StreamRegistry implements FeedListener {
 
     public void setGatewayUrl(String url) {
         gatewayUrl = url;
+    }
+
+    /** Returns whether most other gateways are short of CPU time, so that a refused or closed stream has no better one. Thread-safe. */
+    public boolean arePeersSaturated() {
+        return peersSaturated;
+    }
+
+    public void setPeersSaturated(boolean saturated) {
+        peersSaturated = saturated;
+        feed.setGatewaysOverloaded(saturated);
     }
 
     public void setDegraded(boolean degraded) {

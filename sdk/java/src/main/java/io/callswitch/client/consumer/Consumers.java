@@ -154,16 +154,23 @@ public final class Consumers {
 
     /** Unless most other gateways answer within {@code timeout}, the cluster or this client is overloaded. */
     private void leaveIfOthersAreFast(Endpoint gateway, Duration timeout) {
-        List<Endpoint> others = gateways.endpoints().stream()
+        int otherCount = gateways.endpoints().size() - 1;
+        probeOtherGateways(gateway, timeout, otherCount / 2 + 1, () -> {
+            gateway.setDegraded(true);
+            running.forEach(consumer -> consumer.failOverFrom(gateway));
+        });
+    }
+
+    /** Runs {@code onAnswered} if {@code minAnswerCount} gateways other than {@code gateway} answer within {@code timeout}. */
+    private void probeOtherGateways(Endpoint gateway, Duration timeout, int minAnswerCount, Runnable onAnswered) {
+        var missingAnswerCount = new AtomicInteger(minAnswerCount);
+        gateways.endpoints().stream()
                 .filter(other -> !other.equals(gateway))
-                .toList();
-        var missingAnswerCount = new AtomicInteger(others.size() / 2 + 1);
-        others.forEach(other -> requests.probeLiveness(other, timeout).thenAccept(alive -> {
-            if (alive && missingAnswerCount.decrementAndGet() == 0) {
-                gateway.setDegraded(true);
-                running.forEach(consumer -> consumer.failOverFrom(gateway));
-            }
-        }));
+                .forEach(other -> requests.probeLiveness(other, timeout).thenAccept(alive -> {
+                    if (alive && missingAnswerCount.decrementAndGet() == 0) {
+                        onAnswered.run();
+                    }
+                }));
     }
 
     private void restartLivenessChecks(Endpoint gateway) {
@@ -194,14 +201,33 @@ public final class Consumers {
             return;
         }
         Duration probeTimeout = policy.hedgeDelay().multipliedBy(3).dividedBy(4);
-        requests.probeLiveness(gateway, probeTimeout).thenAccept(alive -> {
-            if (!alive && !closed && !gateway.hasProgressedSince(startNanos)) {
-                requests.reportFailure(gateway, startNanos);
-                if (gateways.hasHealthyAlternative(gateway)) {
-                    running.forEach(consumer -> consumer.failOverFrom(gateway));
-                }
-            }
-            restartLivenessChecks(gateway);
-        });
+        CompletableFuture<Boolean> probe = requests.probeLiveness(gateway, probeTimeout);
+        probe.thenRun(() -> restartLivenessChecks(gateway));
+        requests.getEventLoop()
+                .schedule(
+                        () -> leaveIfOnlyItIsSilent(gateway, probe, probeTimeout, startNanos),
+                        probeTimeout.toNanos() / 2,
+                        TimeUnit.NANOSECONDS);
+    }
+
+    /**
+     * Unless half of the other gateways answer in the time in which {@code gateway} does not, all are overloaded, and new connections
+     * would only add to that. Their probes overlap the second half of its {@code probe}, so they do not delay a failover.
+     */
+    private void leaveIfOnlyItIsSilent(
+            Endpoint gateway, CompletableFuture<Boolean> probe, Duration timeout, long startNanos) {
+        if (closed || probe.getNow(false) || gateway.hasProgressedSince(startNanos)) {
+            return;
+        }
+        probeOtherGateways(
+                gateway,
+                timeout,
+                gateways.endpoints().size() / 2,
+                () -> probe.thenAccept(alive -> {
+                    if (!alive && !closed && !gateway.hasProgressedSince(startNanos)) {
+                        requests.reportFailure(gateway, startNanos);
+                        running.forEach(consumer -> consumer.failOverFrom(gateway));
+                    }
+                }));
     }
 }
