@@ -109,6 +109,31 @@ class SiteScenariosTest {
         }
     }
 
+    /** One vote takes a third of a second, so a repeat on each tick would fill the link. */
+    @Test
+    void joinsALargeCallOverALinkThatIsShortOfBandwidth() {
+        try (var scenario = new Scenario(1, ClusterLayout.createThreeSites())) {
+            String sourceId = SiteScenarios.createCallInWest(scenario);
+            String targetId = SiteScenarios.createCall(scenario, EAST);
+            scenario.network.moveToSite(EAST);
+            scenario.sendCommand(
+                    sourceId, "{'type':'set_attributes','attributes':{'text':'" + "x".repeat(5000) + "'}}");
+            scenario.getEvents();
+            SiteLink link = scenario.cluster.getSites().getLink(WEST, EAST);
+            link.setBytesPerSecond(15_000);
+            // This drops the vote of the follower on the coordinator's own node.
+            scenario.simulation
+                    .getNetwork()
+                    .addInterceptor(envelope -> !(envelope.message() instanceof JoinBatch
+                            && envelope.senderId().equals(envelope.receiverId())));
+            long startBytes = link.getSentBytes();
+
+            scenario.joinCalls(targetId, "conference", sourceId);
+
+            assertThat(link.getSentBytes() - startBytes).isLessThan(15_000);
+        }
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {EAST, CENTRAL, WEST})
     void twoSitesCreateAndDeliverCallsWhileThirdIsPartitioned(String lostSite) {

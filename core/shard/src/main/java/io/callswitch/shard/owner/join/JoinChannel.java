@@ -17,6 +17,7 @@ public final class JoinChannel {
 
     private final LeaderView replication;
     private final Scheduler scheduler;
+    private final Network network;
 
     private final Outbox<WireWriter> outbox;
 
@@ -24,7 +25,7 @@ public final class JoinChannel {
         this.replication = replication;
         this.scheduler = environment.scheduler();
 
-        Network network = environment.network();
+        this.network = environment.network();
         this.outbox = new Outbox<>(
                 environment.scheduler(),
                 () -> new WireWriter(0),
@@ -44,6 +45,11 @@ public final class JoinChannel {
         if (ownerId != null) {
             sendToNode(ownerId, message);
         }
+    }
+
+    /** Returns whether the connection to {@code nodeId} has a queue, in which an earlier copy of a message may still wait. */
+    boolean isCongested(String nodeId) {
+        return !network.isWritable(nodeId);
     }
 
     /** Keeps no reference to the memory of {@code message}. */

@@ -165,7 +165,9 @@ public final class JoinCoordinator {
                         ErrorCode.CALL_OFFLINE,
                         "The join timed out, because " + join.getSourceId()
                                 + " is offline or a source is locked by another join."));
-            } else if (join.vote == null && ageMicros >= node.settings().tickMicros()) {
+            } else if (join.vote == null && ageMicros >= join.resendAgeMicros) {
+                // Each prepare is answered with the source's whole state, which a slow link may still be carrying.
+                join.resendAgeMicros = 2 * ageMicros;
                 join.sendPrepare();
             }
         }
@@ -221,6 +223,7 @@ public final class JoinCoordinator {
         private final List<RequestTask> duplicates = new ArrayList<>();
         private final long startMicros = node.getMonotonicMicros();
         private final long startedAtMicros;
+        private long resendAgeMicros = node.settings().tickMicros();
         private @Nullable Vote vote;
 
         RunningJoin(TransactionId transaction, RequestTask task, String tenant) {

@@ -190,7 +190,7 @@ public final class JoinParticipant {
             } else if (repeated || !source.isActive() || acquireLock(source)) {
                 // The view stays valid, because none of the entries that the callback waits for patches its array.
                 proposer.runAfterProposals(applied -> {
-                    if (applied) {
+                    if (applied && !(repeated && node.joins().isCongested(senderId))) {
                         node.joins().sendToNode(senderId, createVote(state, transaction, source));
                     }
                 });
