@@ -1,6 +1,5 @@
 package io.callswitch.server;
 
-import com.github.luben.zstd.Zstd;
 import io.callswitch.assembly.Genesis;
 import io.callswitch.controller.proto.GenesisPlan;
 import io.callswitch.conversion.DirectoryConverter;
@@ -10,7 +9,6 @@ import io.callswitch.storage.WalStorage;
 import io.callswitch.transport.affinity.ThreadPinning;
 import io.callswitch.transport.disk.FileDisk;
 import io.callswitch.transport.disk.FileOperations;
-import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
@@ -53,7 +51,6 @@ public final class NodeMain {
         NodeConfig config = Preloader.runWhilePreloading(() -> NodeConfig.read(configFiles));
         Logging.startJsonLog(config.nodeId(), config.logLevel());
         Preloader.startPrefetchingLog(config.dataDir());
-        loadZstandard();
         try (FileDisk disk = FileDisk.open(config.dataDir())) {
             DirectoryConverter.createDefault().convertDirectory(disk);
         }
@@ -103,18 +100,6 @@ public final class NodeMain {
                         .error("Waiting for {} MiB of free space in {}", MIN_START_FREE_BYTES >> 20, dataDirectory);
                 LockSupport.parkNanos(FREE_SPACE_POLL_INTERVAL.toNanos());
             }
-        }
-    }
-
-    /** The feed is compressed only at high rates, and a link only if it is distant, so a lazy load would stall or stop a running node. */
-    private static void loadZstandard() {
-        try {
-            Zstd.compress(new byte[1]);
-        } catch (LinkageError error) {
-            throw new UncheckedIOException(
-                    "Cannot load Zstandard. java.io.tmpdir must be writable, have free space and not be mounted noexec: "
-                            + error.getMessage(),
-                    new IOException(error));
         }
     }
 }

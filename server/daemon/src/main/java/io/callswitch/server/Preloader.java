@@ -1,5 +1,6 @@
 package io.callswitch.server;
 
+import com.github.luben.zstd.Zstd;
 import com.sun.management.HotSpotDiagnosticMXBean;
 import io.callswitch.controller.proto.ControllerState;
 import io.callswitch.feed.proto.FeedSnapshot;
@@ -21,6 +22,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
@@ -46,8 +48,16 @@ final class Preloader {
                 CompletableFuture.runAsync(Preloader::loadLoggingAndNetty, NEW_THREAD),
                 CompletableFuture.runAsync(Preloader::loadMessageDescriptors, NEW_THREAD),
                 CompletableFuture.runAsync(Preloader::loadJdkServices, NEW_THREAD));
+        var zstandardError = CompletableFuture.supplyAsync(Preloader::tryLoadZstandard, NEW_THREAD);
         try {
-            return task.get();
+            T result = task.get();
+            zstandardError.join().ifPresent(error -> {
+                throw new UncheckedIOException(
+                        "Cannot load Zstandard. java.io.tmpdir must be writable, have free space and not be mounted noexec: "
+                                + error.getMessage(),
+                        new IOException(error));
+            });
+            return result;
         } finally {
             preloaded.join();
         }
@@ -94,6 +104,16 @@ final class Preloader {
         var _ = ControllerState.getDefaultInstance().getAllFields();
         var _ = ShardSnapshot.getDefaultInstance().getAllFields();
         var _ = FeedSnapshot.getDefaultInstance().getAllFields();
+    }
+
+    /** The feed is compressed only at high rates, and a link only if it is distant, so a lazy load would stall or stop a running node. */
+    private static Optional<LinkageError> tryLoadZstandard() {
+        try {
+            Zstd.compress(new byte[1]);
+            return Optional.empty();
+        } catch (LinkageError error) {
+            return Optional.of(error);
+        }
     }
 
     private static void loadJdkServices() {
