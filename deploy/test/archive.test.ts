@@ -4,14 +4,17 @@ import { writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { after, describe, test, type TestContext } from "node:test";
 import { promisify } from "node:util";
-import { type CallEvent, CallswitchClient } from "@callswitch/sdk";
+import { type CallEvent, CallswitchClient, type NewToken } from "@callswitch/sdk";
 import { repeatUntilStopped, reservePorts, ROOT_DIRECTORY, startCluster, waitUntil } from "@callswitch/testing";
 import { startFixture, type TestProcess } from "../../examples/support/test-fixture.js";
 
 const runFile = promisify(execFile);
 const JAVA_OPTIONS = { CALLSWITCH_JAVA_OPTS: "-Xmx256m -XX:TieredStopAtLevel=1" };
 const NUMBER = "+16175550123";
-const { cluster, client, startProcess } = await startFixture();
+const { cluster, client: admin, startProcess } = await startFixture();
+const token = await createToken("*");
+const client = new CallswitchClient({ urls: cluster.gatewayUrls, token });
+after(() => client.close());
 const { basePort } = await reservePorts();
 const ENDPOINT = `http://127.0.0.1:${basePort + 1}`;
 const seaweed = startProcess(["tools/archive/run-seaweedfs", join(cluster.directory, "seaweedfs"), `${basePort}`]);
@@ -19,6 +22,11 @@ const seaweed = startProcess(["tools/archive/run-seaweedfs", join(cluster.direct
 const events: CallEvent[] = [];
 const reference = client.consumeEvents((event) => void events.push(event), { afterOffset: 0 });
 after(() => reference.stop());
+
+async function createToken(tenant: string): Promise<string> {
+  const body = { application: "archive", tenant, scopes: ["commands", "events", "trunk"] };
+  return (await admin.sendRequest<NewToken>("POST", "/v1/tokens", body)).token;
+}
 
 /** One archive, and the commands on it. */
 class Archive {
@@ -34,7 +42,7 @@ class Archive {
 
   async startWriter(environment = {}): Promise<TestProcess> {
     const command: [string, ...string[]] = ["./callswitch", "archive", "run", "--config", this.configPath];
-    const writer = startProcess(command, { ...JAVA_OPTIONS, ...environment });
+    const writer = startProcess(command, { ...JAVA_OPTIONS, CALLSWITCH_TOKEN: token, ...environment });
     await writer.waitForOutput(/Took partition/);
     return writer;
   }
@@ -97,11 +105,29 @@ const backupDirectory = join(cluster.directory, "backup");
 const readDirectory = () => decompressFiles('zstdcat "$1"/events/*/*/*/*', [directory]);
 const directoryArchive = new Archive("directory", { directory });
 
+test("a token of one tenant is refused, and leaves no subscription", async () => {
+  const archive = new Archive("partial", { directory: join(cluster.directory, "partial") });
+  const env = {
+    ...process.env,
+    ...JAVA_OPTIONS,
+    CALLSWITCH_URL: cluster.gatewayUrls[0],
+    CALLSWITCH_TOKEN: cluster.token,
+  };
+
+  const run = runFile("./callswitch", ["archive", "run", "--config", archive.configPath], { env, cwd: ROOT_DIRECTORY });
+
+  await assert.rejects(run, { code: 2, stderr: /needs a token for all tenants/ });
+  assert.equal(await archive.getSubscription(admin), undefined);
+});
+
 test("a directory follows a change of partitions and a seek", async () => {
   const archive = directoryArchive;
   const writer = await archive.startWriter();
   const { name } = await archive.getSubscription();
-  await Promise.all([runCall(), runCall(), runCall()]);
+  await admin.sendRequest("PUT", "/v1/tenants/acme", {});
+  const acme = new CallswitchClient({ urls: cluster.gatewayUrls, token: await createToken("acme") });
+  const [acmeCallId] = await Promise.all([runCall(undefined, acme), runCall(), runCall()]);
+  await acme.close();
   await client.updateSubscription(name, { partitions: 3 });
   await writer.waitForOutput(/Took partition 2/);
   await archive.waitForEnd(await runCall());
@@ -113,6 +139,13 @@ test("a directory follows a change of partitions and a seek", async () => {
   writer.sendSignal("SIGCONT");
   await waitUntil("the skipped events", async () => (await readDirectory()).length >= events.length);
   assert.deepEqual(await readDirectory(), events);
+
+  const acmeEvents = await decompressFiles('zstdcat "$1"/events/tenant=acme/*/*/*', [directory]);
+  assert.equal(acmeEvents.at(-1)?.call_id, acmeCallId);
+  assert.deepEqual(
+    acmeEvents,
+    events.filter(({ tenant }) => tenant === "acme"),
+  );
 
   // The backup's cursors are behind its events, and the archive then gets ahead of the backup.
   writer.sendSignal("SIGSTOP");
@@ -130,14 +163,13 @@ async function checkRestore(context: TestContext): Promise<void> {
   const earlierEvents = await readDirectory();
   assert.match(await archive.runCommand("verify"), new RegExp(`^Checked ${earlierEvents.length} events`));
   const restored = await startCluster({ switchCount: 1, gatewayCount: 1, backupDirectory });
-  const restoredClient = new CallswitchClient({ urls: restored.gatewayUrls, token: restored.token });
+  const restoredClient = new CallswitchClient({ urls: restored.gatewayUrls, token });
   context.after(async () => {
     await restoredClient.close();
     await restored.stop();
   });
   const successor = await archive.startWriter({
     CALLSWITCH_URL: restored.gatewayUrls[0],
-    CALLSWITCH_TOKEN: restored.token,
   });
   const newId = await runCall(NUMBER, restoredClient);
   await archive.waitForEnd(newId, restoredClient);

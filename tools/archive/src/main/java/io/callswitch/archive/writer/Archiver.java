@@ -5,12 +5,14 @@ import io.callswitch.archive.format.ArchiveIdentity;
 import io.callswitch.archive.index.ArchiveIndex;
 import io.callswitch.archive.store.ObjectStore;
 import io.callswitch.client.CallswitchClient;
+import io.callswitch.client.Subscriptions;
 import io.callswitch.client.consumer.ConsumerListener;
 import io.callswitch.client.consumer.EventConsumer;
 import io.callswitch.client.model.CallswitchException;
 import io.callswitch.client.model.Filter;
 import io.callswitch.client.model.Subscription;
 import io.callswitch.client.transport.Paths;
+import io.callswitch.config.ConfigException;
 import io.callswitch.consumers.BoundSubscription;
 import java.time.Duration;
 import java.time.Instant;
@@ -81,6 +83,19 @@ public final class Archiver {
                 Subscription.Start.EARLIEST,
                 config.partitions(),
                 Subscription.Order.CALL);
+        requireAllTenants();
+    }
+
+    /** With any other token, the archive would silently lack the events of a tenant that is added later. */
+    private void requireAllTenants() {
+        Subscriptions subscriptions = client.getSubscriptions();
+        Subscription defined =
+                subscriptions.getSubscription(subscription.getName()).join();
+        if (!defined.json().path("tenant").asString("").equals("*")) {
+            subscriptions.deleteSubscription(subscription.getName()).join();
+            throw new ConfigException(
+                    "The archive needs a token for all tenants. Create one with: callswitch token create archive --scopes events --tenant '*'");
+        }
     }
 
     /** An error that a restart cannot fix reaches the thread's handler of uncaught exceptions. */
