@@ -1,7 +1,7 @@
 # Journal
 
 `decisions/` has one file for each design decision: the problem, the options with their measurements, and what failed. An entry describes
-the code of its time; [the manual](../README.md#documentation) describes today's. `bugs/` has the cause of each bug, in a file that starts with its id.
+the code and names the tests of its time; [the manual](../README.md#documentation) describes today's. `bugs/` has the cause of each bug, in a file that starts with its id.
 
 ## Where the time goes
 
