@@ -426,6 +426,10 @@ test("tokens, tickets and membership changes are as documented", async (context)
     body: { path: "/v1/snapshot", ttl_seconds: 60 },
   });
   assert.equal((await fetch(gatewayUrl + ticket.path)).status, 200);
+  await http.sendRequest("createTicket", { body: { agent_id: "a17", commands: ["hold"] } });
+  await http.sendRequest("createToken", {
+    body: { application: "wallboard", scopes: ["events"], redact: ["numbers"], expires_at: "2999-01-01T00:00:00Z" },
+  });
 
   const absentNode = createServer((socket) => socket.destroy());
   context.after(() => absentNode.close());

@@ -203,10 +203,7 @@ paths:
       security: [{token: [events]}, {token: [commands]}]
       requestBody:
         required: true
-        content:
-          application/json:
-            schema:
-              oneOf: [{$ref: '#/components/schemas/TicketRequest'}, {$ref: '#/components/schemas/CommandTicketRequest'}]
+        content: {application/json: {schema: {$ref: '#/components/schemas/AnyTicketRequest'}}}
       responses:
         '200':
           description: The ticket.

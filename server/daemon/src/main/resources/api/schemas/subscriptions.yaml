@@ -245,6 +245,8 @@ ControlMessage:
     - $ref: '#/components/schemas/SupersededMessage'
     - $ref: '#/components/schemas/AckedMessage'
     - $ref: '#/components/schemas/ErrorMessage'
+AnyTicketRequest:
+  oneOf: [{$ref: '#/components/schemas/TicketRequest'}, {$ref: '#/components/schemas/CommandTicketRequest'}]
 TicketRequest:
   description: '`path` is a percent-encoded path and query, such as `/v1/events?agent_ids=a17`, of an operation that accepts a `ticket`. It needs the `events` scope.'
   type: object
