@@ -116,6 +116,7 @@ the code and names the tests of its time; [the manual](../README.md#documentatio
 [typescript-sdk](decisions/typescript-sdk.md),
 [python-sdk](decisions/python-sdk.md),
 [fallback](decisions/fallback.md),
+[following-commands](decisions/following-commands.md),
 [sdks-behind-proxies](decisions/sdks-behind-proxies.md),
 [api-descriptions](decisions/api-descriptions.md),
 [examples](decisions/examples.md),

@@ -8,4 +8,5 @@
 - **Fix:** A conference's overflow counts against the conference that absorbs it, because only then is a client told to change the id that it addresses. A `hangup` is exempt only for the call or a live leg.
 - **Cost:** New commands to the absorbing conference need a UUIDv7 until that overflow expires.
 - **Open:** If only a party moves, a command that a client resends to that party's next conference can still run again. Refusing it is the failed attempt.
+- **Avoided by:** [addressing the leg](../decisions/following-commands.md) (`FollowingCommandTest.repeatsNoCommandAfterItsLegLeavesAnOverflowedConference`).
 - **Test:** `AncestorIdTest.repeatsNoCommandOfOverflowedConferenceInAnotherConference`, and the expected failure `repeatsNoCommandOfOverflowedConferenceAfterOnePartyMoves`

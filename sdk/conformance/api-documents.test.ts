@@ -28,7 +28,12 @@ after(async () => {
   await cluster.stop();
 });
 
-type Submission = { call_id?: string; command?: api.Command | api.CreateCallCommand; signal?: api.Signal };
+type Submission = {
+  call_id?: string;
+  leg_id?: string;
+  command?: api.Command | api.CommandToLeg | api.CreateCallCommand;
+  signal?: api.Signal;
+};
 
 /** Runs the scenario through `submitRequest`, and asserts that it covers every documented command, signal and event. */
 async function checkScenario(submitRequest: (submission: Submission) => Promise<unknown>): Promise<void> {
@@ -42,6 +47,7 @@ async function checkScenario(submitRequest: (submission: Submission) => Promise<
   const control: CallControl = {
     createCall: (command) => recordAndSubmit({ command }),
     sendCommand: (call_id, command) => recordAndSubmit({ call_id, command }),
+    sendLegCommand: (leg_id, command) => recordAndSubmit({ leg_id, command }),
     sendSignal: (call_id, signal) => recordAndSubmit({ call_id, signal }),
   };
 
@@ -119,10 +125,12 @@ test("the validation of this suite rejects a missing, mistyped or undocumented f
 });
 
 test("every command and signal works over HTTP as documented", () =>
-  checkScenario(({ call_id, command, signal }) =>
-    call_id === undefined
-      ? http.sendRequest("createCall", { body: command })
-      : http.sendRequest(signal ? "sendSignal" : "sendCommand", { parameters: { call_id }, body: signal ?? command }),
+  checkScenario(({ call_id, leg_id, command, signal }) =>
+    leg_id !== undefined
+      ? http.sendRequest("sendLegCommand", { parameters: { leg_id }, body: command })
+      : call_id === undefined
+        ? http.sendRequest("createCall", { body: command })
+        : http.sendRequest(signal ? "sendSignal" : "sendCommand", { parameters: { call_id }, body: signal ?? command }),
   ));
 
 test("every command and signal works over a WebSocket as documented", async () => {

@@ -59,9 +59,12 @@ const PROBES: Record<string, Probe> = {
   ],
   getCall: probeCalls,
   getJournal: (ids) => [...probeCalls(ids), { parameters: { call_id: ids.callIds[0]!, after_sequence: 1000 } }],
+  sendLegCommand: (ids) =>
+    ids.callIds.map((callId) => ({ parameters: { leg_id: `${callId}-1` }, body: createCommand({ type: "hangup" }) })),
   sendCommand: (ids, own) => [
     ...ids.callIds.flatMap((call_id) => [
       { parameters: { call_id }, body: createCommand({ type: "hangup" }) },
+      { parameters: { call_id }, body: createCommand({ type: "hangup", follow_successors: true }) },
       { parameters: { call_id }, body: { request_id: "shared-id", type: "start_recording" } },
       { parameters: { call_id }, body: createCommand({ type: "bridge", other_call_id: own.callIds[0] }) },
       // The tenant's calls are in every shard, so both kinds of join are tried.

@@ -1,9 +1,18 @@
 import { waitUntil } from "@callswitch/testing";
-import type { Command, CommandResult, CreateCallCommand, CreateCallResult, Fallback, Signal } from "@callswitch/sdk";
+import type {
+  Command,
+  CommandResult,
+  CommandToLeg,
+  CreateCallCommand,
+  CreateCallResult,
+  Fallback,
+  Signal,
+} from "@callswitch/sdk";
 
 export interface CallControl {
   createCall(command: CreateCallCommand): Promise<CreateCallResult>;
   sendCommand(callId: string, command: Command): Promise<CommandResult>;
+  sendLegCommand(legId: string, command: CommandToLeg): Promise<CommandResult>;
   sendSignal(callId: string, signal: Signal): Promise<unknown>;
 }
 
@@ -12,9 +21,20 @@ export async function runCallScenario(control: CallControl): Promise<void> {
   await runMediaScenario(control);
   await runTransferScenario(control);
   await runFallbackScenario(control);
+  await runParkScenario(control);
   await control.createCall({ type: "originate", to: "busy" });
   await control.createCall({ type: "originate", to: "no-answer", ring_timeout_ms: 1 });
   await control.createCall({ type: "originate", to: "2041", max_duration_ms: 1 });
+}
+
+async function runParkScenario(control: CallControl): Promise<void> {
+  const caller = await control.createCall({ type: "incoming", trunk: "manual", to: "800" });
+  const agent = await control.createCall({ type: "originate", trunk: "manual", to: "300" });
+  await control.sendCommand(agent.call_id, { type: "bridge", other_call_id: caller.call_id });
+  await control.sendCommand(caller.call_id, { type: "set_attributes", attributes: {}, follow_successors: true });
+  await control.sendLegCommand(caller.leg_id, { type: "update_leg", keep_alone: true });
+  await control.sendCommand(caller.call_id, { type: "park", leg_id: caller.leg_id, follow_successors: true });
+  for (const { leg_id } of [caller, agent]) await control.sendLegCommand(leg_id, { type: "hangup" });
 }
 
 async function runFallbackScenario(control: CallControl): Promise<void> {

@@ -33,7 +33,7 @@ class ClusterTest(SdkTest):
         """Creates and joins two calls, and ends their successor."""
         creation = {"type": "originate", "to": "200", "trunk": "manual", "queue": self.name}
         first, second = [await self.client.create_call(creation) for _ in range(2)]
-        await self.client.send_command(second["call_id"], {"type": "answer", "leg_id": second["leg_id"]})
+        await self.client.send_leg_command(second["leg_id"], {"type": "answer"})
         joined = await self.client.send_command(
             first["call_id"], {"type": "bridge", "other_call_id": second["call_id"]}
         )

@@ -18,7 +18,7 @@ import type * as api from "./generated/schemas.js";
 import { CreationShards } from "./transport/creation-shards.js";
 import { Endpoints } from "./transport/endpoints.js";
 import { type HttpMethod, IS_NODE } from "./transport/http.js";
-import { appendFilter, appendQuery, formatResourcePath } from "./transport/paths.js";
+import { type Address, appendFilter, appendQuery, formatResourcePath } from "./transport/paths.js";
 import { Requests, type SendOptions } from "./transport/requests.js";
 import type { RequestOptions } from "./transport/retries.js";
 import { ShardOwners } from "./transport/shard-owners.js";
@@ -106,12 +106,12 @@ export class CallswitchClient {
 
   /** Starts a call, once, however many attempts that takes. With no `request_id`, it goes to an online shard of the client's site. */
   createCall(command: api.CreateCallCommand, options?: RequestOptions): Promise<api.CreateCallResult> {
-    if (typeof command.request_id === "string") return this.#submitCommand(undefined, "/v1/calls", command, options);
+    if (typeof command.request_id === "string") return this.#submitCommand({}, "/v1/calls", command, options);
     return this.#creationShards.sendCreation(
       options?.timeoutMs ?? this.#requests.requestTimeoutMs,
       (requestId, routing) =>
         this.#submitCommand(
-          undefined,
+          {},
           "/v1/calls",
           { ...command, request_id: command.request_id ?? requestId },
           { ...options, ...routing },
@@ -129,12 +129,28 @@ export class CallswitchClient {
 
   /** Resolves once the command's result event is saved. `callId` may be a conference id. */
   async sendCommand(callId: string, command: api.Command, options?: RequestOptions): Promise<api.CommandResult> {
-    return this.#submitCommand(callId, `${formatResourcePath("calls", callId)}/commands`, command, options);
+    return this.#submitCommand(
+      { call_id: callId },
+      `${formatResourcePath("calls", callId)}/commands`,
+      command,
+      options,
+    );
+  }
+
+  /** Sends `command` to whichever call has the leg. It takes effect at most once, wherever the leg moves between its attempts. */
+  async sendLegCommand(legId: string, command: api.CommandToLeg, options?: RequestOptions): Promise<api.CommandResult> {
+    return this.#submitCommand({ leg_id: legId }, `${formatResourcePath("legs", legId)}/commands`, command, options);
   }
 
   /** Reports what a phone did. Needs the `trunk` scope. */
   async sendSignal(callId: string, signal: api.Signal, options?: RequestOptions): Promise<api.SignalResult> {
-    return this.#sendAction(callId, `${formatResourcePath("calls", callId)}/signals`, "signal", signal, options);
+    return this.#sendAction(
+      { call_id: callId },
+      `${formatResourcePath("calls", callId)}/signals`,
+      "signal",
+      signal,
+      options,
+    );
   }
 
   async getCall(callId: string, options?: RequestOptions): Promise<api.Call> {
@@ -289,14 +305,14 @@ export class CallswitchClient {
   }
 
   async #submitCommand<T>(
-    callId: string | undefined,
+    address: Address,
     path: string,
     fields: api.CommandFields,
     options?: RequestOptions,
   ): Promise<T> {
     const command = { ...fields, request_id: fields.request_id ?? generateRequestId() };
     try {
-      return await this.#sendAction<T>(callId, path, "command", command, options);
+      return await this.#sendAction<T>(address, path, "command", command, options);
     } catch (error) {
       if (!(error instanceof CallswitchError)) throw error;
       // The commands of a failed WebSocket share one error, so each gets a copy.
@@ -307,16 +323,16 @@ export class CallswitchClient {
   }
 
   #sendAction<T>(
-    callId: string | undefined,
+    address: Address,
     path: string,
     kind: "command" | "signal",
     body: api.CommandFields | api.Signal,
     requestOptions?: RequestOptions,
   ): Promise<T> {
-    const route = this.#owners?.routeRequest(callId, (body as api.CommandFields).request_id);
+    const route = this.#owners?.routeRequest(address.call_id ?? address.leg_id, (body as api.CommandFields).request_id);
     const options = { ...requestOptions, route };
     return this.#usesWebSocket
-      ? this.#requests.sendWebSocketMessage(this.#commandNodes, { callId, kind }, path, body, options)
+      ? this.#requests.sendWebSocketMessage(this.#commandNodes, { address, kind }, path, body, options)
       : this.#requests.sendHttp(this.#commandNodes, "POST", path, body, options);
   }
 

@@ -16,7 +16,7 @@ export interface Attempt {
 }
 
 export type Action =
-  | { kind: "command"; callId?: string; command: Command & { request_id: string } }
+  | { kind: "command"; callId?: string; legId?: string; command: Command & { request_id: string } }
   | { kind: "signal"; callId: string; signal: Signal }
   | { kind: "read"; callId: string };
 

@@ -5,6 +5,7 @@ import { join } from "node:path";
 import { test } from "node:test";
 import { promisify } from "node:util";
 import type { HistoryRecord } from "../src/history.js";
+import { CALL_FLOWS } from "../src/recorder/call-flows.js";
 import { recordHistory } from "../src/recorder/recording.js";
 import { waitUntil } from "../src/wait.js";
 import { Application } from "./support/application.js";
@@ -47,6 +48,7 @@ test("a cluster of the previous release is upgraded node by node, under load and
   let eventCount = 0;
   const recordingController = new AbortController();
   const recording = recordHistory({
+    flows: CALL_FLOWS,
     cluster: cluster.file,
     seed: "1",
     concurrentFlowCount: 4,

@@ -127,6 +127,13 @@ class Client:
         path = f"{format_path('calls', call_id)}/commands"
         return cast(types.CommandResult, await self._submit_command(path, command, options))
 
+    async def send_leg_command(
+        self, leg_id: str, command: types.CommandToLeg, **options: Unpack[RequestOptions]
+    ) -> types.CommandResult:
+        """Sends `command` to whichever call has the leg. It takes effect at most once, wherever the leg moves."""
+        path = f"{format_path('legs', leg_id)}/commands"
+        return cast(types.CommandResult, await self._submit_command(path, command, options))
+
     async def send_signal(
         self, call_id: str, signal: types.Signal, **options: Unpack[RequestOptions]
     ) -> types.SignalResult:

@@ -7,7 +7,7 @@ from callswitch._json import format_json
 from callswitch.types import Filter
 
 
-def format_path(collection: Literal["calls", "subscriptions"], resource_id: str) -> str:
+def format_path(collection: Literal["calls", "legs", "subscriptions"], resource_id: str) -> str:
     # A proxy resolves dot segments, which would address another resource.
     if resource_id in ("", ".", ".."):
         raise ValueError(f"{resource_id!r} is not a valid id in /v1/{collection}")

@@ -1,6 +1,6 @@
 import type { Filter } from "../generated/schemas.js";
 
-export function formatResourcePath(collection: "calls" | "subscriptions", id: string): string {
+export function formatResourcePath(collection: "calls" | "legs" | "subscriptions", id: string): string {
   // URL parsers resolve dot segments, even percent-encoded ones, which would address another resource.
   if (!id || id === "." || id === "..") throw new TypeError(`"${id}" is not a valid id in /v1/${collection}`);
   return `/v1/${collection}/${encodeURIComponent(id)}`;
@@ -37,4 +37,10 @@ export function appendFilter(path: string, filter: Filter): string {
   }
   // A gateway splits a field's own parameter at commas.
   return appendQuery(path, hasComma ? { filter: JSON.stringify(filter) } : parameters);
+}
+
+/** The call or leg that an action names. A creation has neither. */
+export interface Address {
+  call_id?: string;
+  leg_id?: string;
 }

@@ -4,6 +4,7 @@ import { CommandSocket } from "./command-socket.js";
 import { Endpoints } from "./endpoints.js";
 import { fetchResponse, type HttpMethod, readJson } from "./http.js";
 import { type AttemptSender, type RequestOptions, type RoutingOptions, sendWithRetries } from "./retries.js";
+import type { Address } from "./paths.js";
 
 const MAX_PENDING_REQUESTS = 16_384;
 const MAX_BODY_BYTES = 64 * 1024;
@@ -60,16 +61,16 @@ export class Requests {
     return this.#sendRequest(endpoints, options, this.#createHttpSender<T>(method, path, body));
   }
 
-  /** Sends `body` as the property `kind` of a message about `callId`, or posts it to `path` for a URL that does not support WebSocket. */
+  /** Sends `body` as the property `kind` of a message about `address`, or posts it to `path` for a URL that does not support WebSocket. */
   async sendWebSocketMessage<T>(
     endpoints: Endpoints,
-    { callId, kind }: { callId: string | undefined; kind: string },
+    { address, kind }: { address: Address; kind: string },
     path: string,
     body: object,
     options?: SendOptions & RoutingOptions,
   ): Promise<T> {
     // A node applies the size limit to the body and to its envelope separately.
-    const envelopeJson = serializeBody({ call_id: callId, [kind]: null });
+    const envelopeJson = serializeBody({ ...address, [kind]: null });
     const messageJson = `${envelopeJson.slice(0, -"null}".length)}${serializeBody(body)}}`;
     let sendHttpAttempt: AttemptSender<T> | undefined;
     return this.#sendRequest(endpoints, options, (url, signal) =>

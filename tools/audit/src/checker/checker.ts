@@ -3,7 +3,9 @@ import { crc32 } from "node:zlib";
 import type { CallEvent } from "../client/model.js";
 import { type HistoryRecord, INTERACTION_PREFIX, readHistory } from "../history.js";
 import { ActionRules } from "./action-rules.js";
+import { AddressRules } from "./address-rules.js";
 import { ConsumerRules } from "./consumer-rules.js";
+import { FallbackRules } from "./fallback-rules.js";
 import { FeedRules } from "./feed-rules.js";
 import { createMatcher } from "./filter-model.js";
 import { formatTimeline } from "./latency.js";
@@ -16,6 +18,7 @@ export class Checker {
   private readonly feed: FeedRules;
   private readonly actions: ActionRules;
   private readonly phones: PhoneRules;
+  private readonly commandRules: (AddressRules | FallbackRules)[];
   private readonly consumers = new Map<string, ConsumerRules>();
   private readonly causalSubscriptions = new Map<string, PartitionRules>();
   private readonly checksums = new Map<number, number>();
@@ -27,6 +30,7 @@ export class Checker {
     this.feed = new FeedRules(violations);
     this.actions = new ActionRules(violations);
     this.phones = new PhoneRules(violations);
+    this.commandRules = [new AddressRules(violations), new FallbackRules(violations)];
   }
 
   addRecord(record: HistoryRecord): void {
@@ -37,6 +41,7 @@ export class Checker {
       case "signal":
       case "read":
         if (record.kind === "signal") this.phones.addSignal(record.signal);
+        if (record.kind === "command") for (const rules of this.commandRules) rules.addCommand(record);
         return this.actions.checkAttempt(record);
       case "snapshot":
       case "journal":
@@ -64,6 +69,7 @@ export class Checker {
     const consumers = [...this.consumers.values()];
     this.actions.checkResults(this.feed);
     this.phones.checkKeys();
+    for (const rules of this.commandRules) rules.checkResults();
     this.feed.checkEnded(new Set(this.offsetsByCall.keys()));
     for (const consumer of consumers) consumer.checkDeliveries(this.feed, this.checksums);
     for (const rules of this.causalSubscriptions.values()) rules.checkOrder();
@@ -107,6 +113,7 @@ export class Checker {
     if (!event.interaction_id?.startsWith(INTERACTION_PREFIX)) return;
     this.actions.addEvent(event, timeMs);
     this.phones.addEvent(event);
+    for (const rules of this.commandRules) rules.addEvent(event);
     this.offsetsByCall.set(event.call_id, [...(this.offsetsByCall.get(event.call_id) ?? []), event.offset]);
   }
 

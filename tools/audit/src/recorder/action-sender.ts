@@ -44,9 +44,11 @@ export class ActionSender {
     const options = { token: this.cluster.token, timeoutMs: ATTEMPT_TIMEOUT_MS };
     if (action.kind === "read") return sendRequest("GET", `${url}/v1/calls/${action.callId}`, options);
     const body = action.kind === "command" ? action.command : action.signal;
+    const legId = action.kind === "command" ? action.legId : undefined;
     if (this.random.drawInteger(2) === 0) {
-      return this.getSocket(url).sendMessage({ call_id: action.callId, [action.kind]: body });
+      return this.getSocket(url).sendMessage({ call_id: action.callId, leg_id: legId, [action.kind]: body });
     }
+    if (legId !== undefined) return sendRequest("POST", `${url}/v1/legs/${legId}/commands`, { ...options, body });
     const path = action.callId === undefined ? "/v1/calls" : `/v1/calls/${action.callId}/${action.kind}s`;
     return sendRequest("POST", url + path, { ...options, body });
   }

@@ -1,6 +1,7 @@
 import { randomUUID } from "node:crypto";
 import type { CallReply, Command, Reply } from "../client/model.js";
 import { type Action, INTERACTION_PREFIX } from "../history.js";
+import { waitUntil } from "../wait.js";
 import type { ActionSender } from "./action-sender.js";
 import type { Random } from "./random.js";
 
@@ -36,6 +37,16 @@ export class CallDriver {
   /** Sends a command that is valid in the call's state, and throws if it is rejected. */
   async runCommand(callId: string | undefined, command: Command): Promise<CallReply> {
     return requireSuccess(await this.sendCommand(callId, command), `${command.type} on ${callId}`);
+  }
+
+  /** Does the same in whichever call has the leg. */
+  async runLegCommand(legId: string, command: Command): Promise<CallReply> {
+    const action: Action = { kind: "command", legId, command: { request_id: randomUUID(), ...command } };
+    return requireSuccess(await this.sendWithDuplicate(action), `${command.type} on ${legId}`);
+  }
+
+  async waitForEnd(callId: string): Promise<void> {
+    await waitUntil(`the end of ${callId}`, async () => (await this.readCall(callId))?.body.status === "ended");
   }
 
   /** Makes a single attempt, so that the checker can tell whether a refused attempt had an effect. */

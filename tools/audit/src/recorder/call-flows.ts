@@ -86,5 +86,46 @@ async function runBlindTransfer(driver: CallDriver): Promise<void> {
   await driver.runCommand(split.successors[0], { type: "hangup" });
 }
 
+/** Commands that keep their address race with the joins and splits that move it between shards. */
+async function runFollowingCommands(driver: CallDriver): Promise<void> {
+  const [caller, agent, other] = await Promise.all([
+    driver.createAnsweredCall(),
+    driver.createAnsweredCall(),
+    driver.createAnsweredCall(),
+  ]);
+  const legCommands = [1, 2, 3].map((number) => ({ type: "play", text: `${number}`, request_id: randomUUID() }));
+  const callCommand = { type: "set_attributes", attributes: {}, follow_successors: true, request_id: randomUUID() };
+  await Promise.all([
+    driver.runLegCommand(agent.leg_id, { type: "bridge", other_call_id: caller.call_id }),
+    driver.runLegCommand(caller.leg_id, legCommands[0]!),
+    driver.runCommand(caller.call_id, callCommand),
+  ]);
+  const [split] = await Promise.all([
+    driver.runLegCommand(caller.leg_id, { type: "park" }),
+    driver.runLegCommand(caller.leg_id, legCommands[1]!),
+    driver.sendCommand(agent.call_id, { ...callCommand, request_id: randomUUID() }),
+  ]);
+  await Promise.all([
+    driver.runCommand(other.call_id, { type: "bridge", other_call_id: split.successors[0] }),
+    driver.runLegCommand(caller.leg_id, legCommands[2]!),
+    driver.runLegCommand(caller.leg_id, { type: "update_leg", keep_alone: true }),
+  ]);
+  await driver.sendSignal(other, "hangup");
+  for (const command of legCommands) await driver.runLegCommand(caller.leg_id, command);
+  await driver.runCommand(caller.call_id, callCommand);
+  for (const { leg_id } of [caller, agent]) await driver.runLegCommand(leg_id, { type: "hangup" });
+}
+
+/** Only the fallback ends this call. */
+async function runFallback(driver: CallDriver): Promise<void> {
+  const caller = await driver.createAnsweredCall();
+  const commands = [{ type: "set_attributes", attributes: {} }, { type: "answer" }, { type: "hangup" }];
+  await driver.runCommand(caller.call_id, { type: "set_fallback", fallback: { after_ms: 300, commands } });
+  await driver.waitForEnd(caller.call_id);
+}
+
 /** Each flow ends every call that it creates. */
 export const CALL_FLOWS = [runAttendedTransfer, runCompetingJoins, runConference, runBlindTransfer];
+
+/** A cluster refuses the further flows until its upgrade from release 0.3.0 is complete. */
+export const FORMAT_4_FLOWS = [...CALL_FLOWS, runFollowingCommands, runFallback];

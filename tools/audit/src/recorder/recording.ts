@@ -13,7 +13,7 @@ import { INTERACTION_PREFIX, type Recorder } from "../history.js";
 import { waitUntil } from "../wait.js";
 import { ActionSender } from "./action-sender.js";
 import { CallDriver } from "./call-driver.js";
-import { CALL_FLOWS } from "./call-flows.js";
+import { FORMAT_4_FLOWS } from "./call-flows.js";
 import { CallTracker } from "./call-tracker.js";
 import { Consumer, type ConsumerPlan, ConsumerProgress } from "./consumer.js";
 import { LateRetries } from "./late-retries.js";
@@ -24,6 +24,7 @@ export interface RecordingOptions {
   cluster: ClusterFile;
   seed: string;
   concurrentFlowCount: number;
+  flows?: typeof FORMAT_4_FLOWS;
   /** No call flow starts after this signal. */
   stopSignal: AbortSignal;
   addRecord: Recorder;
@@ -67,7 +68,7 @@ function createPartitionConsumers(cluster: ClusterFile, random: Random, addRecor
 
 /** Runs call flows, consumers and queries until `stopSignal`, and then until every consumer has caught up. */
 export async function recordHistory(options: RecordingOptions): Promise<void> {
-  const { cluster, stopSignal } = options;
+  const { cluster, stopSignal, flows = FORMAT_4_FLOWS } = options;
   const calls = new CallTracker();
   const random = new Random(options.seed);
   const lateRetries = new LateRetries(random);
@@ -88,7 +89,7 @@ export async function recordHistory(options: RecordingOptions): Promise<void> {
   async function runFlows(): Promise<void> {
     while (!stopSignal.aborted) {
       const driver = new CallDriver(sender, random);
-      await random.drawElement(CALL_FLOWS)(driver).catch(recordFailure);
+      await random.drawElement(flows)(driver).catch(recordFailure);
       await sleep(random.drawInteger(MAX_FLOW_PAUSE_MS));
       const [callId] = driver.createdCallIds;
       const journal = callId && (await queryGateway<{ events: CallEvent[] }>(`/v1/calls/${callId}/events`));

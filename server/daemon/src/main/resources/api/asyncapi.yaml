@@ -67,6 +67,7 @@ channels:
     messages:
       createCall: {$ref: '#/components/messages/createCall'}
       command: {$ref: '#/components/messages/command'}
+      legCommand: {$ref: '#/components/messages/legCommand'}
       signal: {$ref: '#/components/messages/signal'}
       reply: {$ref: '#/components/messages/reply'}
 operations:
@@ -114,6 +115,7 @@ operations:
     messages:
       - $ref: '#/channels/commands/messages/createCall'
       - $ref: '#/channels/commands/messages/command'
+      - $ref: '#/channels/commands/messages/legCommand'
       - $ref: '#/channels/commands/messages/signal'
     reply:
       channel: {$ref: '#/channels/commands'}
@@ -158,6 +160,9 @@ components:
       correlationId: {location: '$message.payload#/id'}
     command:
       payload: {$ref: '#/components/schemas/CommandMessage'}
+      correlationId: {location: '$message.payload#/id'}
+    legCommand:
+      payload: {$ref: '#/components/schemas/LegCommandMessage'}
       correlationId: {location: '$message.payload#/id'}
     signal:
       payload: {$ref: '#/components/schemas/SignalMessage'}

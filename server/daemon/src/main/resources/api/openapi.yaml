@@ -93,6 +93,24 @@ paths:
           description: The result event is saved. A retry returns the same response.
           content: {application/json: {schema: {$ref: '#/components/schemas/CommandResult'}}}
         default: {$ref: '#/components/responses/Problem'}
+  /v1/legs/{leg_id}/commands:
+    parameters:
+      - {name: leg_id, in: path, required: true, description: A leg id., schema: {$ref: '#/components/schemas/Name'}}
+    post:
+      operationId: sendLegCommand
+      summary: Send a command to a leg's current call
+      tags: [calls]
+      security: [{token: [commands]}, {commandTicket: []}]
+      parameters:
+        - $ref: '#/components/parameters/idempotency_key'
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: '#/components/schemas/CommandToLeg'}}}
+      responses:
+        '200':
+          description: The result event is saved. A retry returns the same response, wherever the leg has moved.
+          content: {application/json: {schema: {$ref: '#/components/schemas/CommandResult'}}}
+        default: {$ref: '#/components/responses/Problem'}
   /v1/calls/{call_id}/signals:
     parameters:
       - $ref: '#/components/parameters/call_id'

@@ -4,6 +4,16 @@ CommandFields:
   properties:
     request_id: {type: string, minLength: 1, maxLength: 128}
     user_data: {type: string}
+    follow_successors:
+      description: >-
+        Runs the command in the current call of its `leg_id`, or else in the newest successor of the addressed call.
+        A creation and a fallback's command do not accept it.
+      type: boolean
+LegIdField:
+  type: object
+  required: [leg_id]
+  properties:
+    leg_id: {$ref: '#/components/schemas/Name'}
 LegOptions:
   description: The options of a new leg. Legs on the trunk `manual` change only by commands and posted signals.
   type: object
@@ -44,15 +54,18 @@ DialCommand:
       properties:
         type: {type: string, const: dial}
         to: {$ref: '#/components/schemas/Name'}
-LegCommand:
-  description: Changes one leg's state, ends its gather or masking, or splits it from a conference.
+LegArguments:
   allOf:
     - $ref: '#/components/schemas/CommandFields'
     - type: object
-      required: [type, leg_id]
+      required: [type]
       properties:
-        type: {type: string, enum: [answer, hold, unhold, mute, unmute, stop_gather, leave_conference]}
-        leg_id: {$ref: '#/components/schemas/Name'}
+        type: {type: string, enum: [answer, hold, unhold, mute, unmute, stop_gather, leave_conference, park]}
+LegCommand:
+  description: Changes one leg's state, ends its gather or masking, or moves it to a call of its own.
+  allOf:
+    - $ref: '#/components/schemas/LegArguments'
+    - $ref: '#/components/schemas/LegIdField'
 HangupCommand:
   description: Ends one leg, or the whole call if `leg_id` is absent.
   allOf:
@@ -94,29 +107,35 @@ StopPlaybackCommand:
         type: {type: string, const: stop_playback}
         playback_id: {$ref: '#/components/schemas/Name'}
         leg_id: {$ref: '#/components/schemas/Name'}
-GatherCommand:
-  description: Collects digits. Those of a `sensitive` gather are saved as `X`, also after its timeout.
+GatherArguments:
   allOf:
     - $ref: '#/components/schemas/CommandFields'
     - type: object
-      required: [type, leg_id, max_digits]
+      required: [type, max_digits]
       properties:
         type: {type: string, const: gather}
-        leg_id: {$ref: '#/components/schemas/Name'}
         max_digits: {type: integer, minimum: 1, maximum: 128}
         terminator: {$ref: '#/components/schemas/Digit'}
         timeout_ms: {$ref: '#/components/schemas/TimeoutMs'}
         inter_digit_timeout_ms: {$ref: '#/components/schemas/TimeoutMs'}
         sensitive: {type: boolean}
-SendDtmfCommand:
+GatherCommand:
+  description: Collects digits. Those of a `sensitive` gather are saved as `X`, also after its timeout.
+  allOf:
+    - $ref: '#/components/schemas/GatherArguments'
+    - $ref: '#/components/schemas/LegIdField'
+SendDtmfArguments:
   allOf:
     - $ref: '#/components/schemas/CommandFields'
     - type: object
-      required: [type, leg_id, digits]
+      required: [type, digits]
       properties:
         type: {type: string, const: send_dtmf}
-        leg_id: {$ref: '#/components/schemas/Name'}
         digits: {type: string, pattern: '^[0-9*#A-D]{1,128}$'}
+SendDtmfCommand:
+  allOf:
+    - $ref: '#/components/schemas/SendDtmfArguments'
+    - $ref: '#/components/schemas/LegIdField'
 RecordingCommand:
   allOf:
     - $ref: '#/components/schemas/CommandFields'
@@ -172,19 +191,22 @@ AttendedTransferCommand:
         other_call_id: {$ref: '#/components/schemas/Name'}
         drop_leg_ids: {$ref: '#/components/schemas/Names'}
         keep_on_failure: {type: boolean}
-BlindTransferCommand:
-  description: Moves a leg to a new call. It needs at least one of `to`, `agent_id` and `queue`.
+BlindTransferArguments:
   allOf:
     - $ref: '#/components/schemas/CommandFields'
     - $ref: '#/components/schemas/LegOptions'
     - type: object
-      required: [type, leg_id]
+      required: [type]
       properties:
         type: {type: string, const: blind_transfer}
-        leg_id: {$ref: '#/components/schemas/Name'}
         to: {$ref: '#/components/schemas/Name'}
         queue: {$ref: '#/components/schemas/Name'}
         keep_on_failure: {type: boolean}
+BlindTransferCommand:
+  description: Moves a leg to a new call. It needs at least one of `to`, `agent_id` and `queue`.
+  allOf:
+    - $ref: '#/components/schemas/BlindTransferArguments'
+    - $ref: '#/components/schemas/LegIdField'
 ConferenceCommand:
   description: Joins two calls into a conference. `role` applies to the other call's legs.
   allOf:
@@ -239,15 +261,31 @@ SetFallbackCommand:
       properties:
         type: {type: string, const: set_fallback}
         fallback: {$ref: '#/components/schemas/Fallback'}
-SetRoleCommand:
+SetRoleArguments:
   allOf:
     - $ref: '#/components/schemas/CommandFields'
     - type: object
-      required: [type, leg_id, role]
+      required: [type, role]
       properties:
         type: {type: string, const: set_role}
-        leg_id: {$ref: '#/components/schemas/Name'}
         role: {$ref: '#/components/schemas/ConferenceRole'}
+SetRoleCommand:
+  allOf:
+    - $ref: '#/components/schemas/SetRoleArguments'
+    - $ref: '#/components/schemas/LegIdField'
+UpdateLegArguments:
+  allOf:
+    - $ref: '#/components/schemas/CommandFields'
+    - type: object
+      required: [type, keep_alone]
+      properties:
+        type: {type: string, const: update_leg}
+        keep_alone: {type: boolean}
+UpdateLegCommand:
+  description: Sets whether the leg stays when the other legs have left its call.
+  allOf:
+    - $ref: '#/components/schemas/UpdateLegArguments'
+    - $ref: '#/components/schemas/LegIdField'
 Command:
   description: A command for an existing call. An unknown field is an error.
   oneOf:
@@ -269,6 +307,29 @@ Command:
     - $ref: '#/components/schemas/ConferenceCommand'
     - $ref: '#/components/schemas/SetRoleCommand'
     - $ref: '#/components/schemas/SetFallbackCommand'
+    - $ref: '#/components/schemas/UpdateLegCommand'
+CommandToLeg:
+  description: A command for the current call of a leg. It needs no `leg_id`, and `hangup` and `play` apply to that leg alone.
+  oneOf:
+    - $ref: '#/components/schemas/DialCommand'
+    - $ref: '#/components/schemas/LegArguments'
+    - $ref: '#/components/schemas/HangupCommand'
+    - $ref: '#/components/schemas/PlayMediaCommand'
+    - $ref: '#/components/schemas/PlayTextCommand'
+    - $ref: '#/components/schemas/StopPlaybackCommand'
+    - $ref: '#/components/schemas/GatherArguments'
+    - $ref: '#/components/schemas/SendDtmfArguments'
+    - $ref: '#/components/schemas/RecordingCommand'
+    - $ref: '#/components/schemas/SetAttributesCommand'
+    - $ref: '#/components/schemas/EnqueueCommand'
+    - $ref: '#/components/schemas/DequeueCommand'
+    - $ref: '#/components/schemas/BridgeCommand'
+    - $ref: '#/components/schemas/AttendedTransferCommand'
+    - $ref: '#/components/schemas/BlindTransferArguments'
+    - $ref: '#/components/schemas/ConferenceCommand'
+    - $ref: '#/components/schemas/SetRoleArguments'
+    - $ref: '#/components/schemas/SetFallbackCommand'
+    - $ref: '#/components/schemas/UpdateLegArguments'
 CommandResult:
   description: Names the saved result event, and what the command created.
   type: object
@@ -371,6 +432,13 @@ CommandMessage:
     id: {$ref: '#/components/schemas/MessageId'}
     call_id: {$ref: '#/components/schemas/Name'}
     command: {$ref: '#/components/schemas/Command'}
+LegCommandMessage:
+  type: object
+  required: [id, leg_id, command]
+  properties:
+    id: {$ref: '#/components/schemas/MessageId'}
+    leg_id: {$ref: '#/components/schemas/Name'}
+    command: {$ref: '#/components/schemas/CommandToLeg'}
 SignalMessage:
   type: object
   required: [id, call_id, signal]

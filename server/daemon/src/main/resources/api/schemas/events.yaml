@@ -62,7 +62,7 @@ CallCreatedData:
     - type: object
       required: [reason]
       properties:
-        reason: {type: string, enum: [originate, incoming, blind_transfer, leave_conference]}
+        reason: {type: string, enum: [originate, incoming, blind_transfer, leave_conference, park]}
         source_call_id: {$ref: '#/components/schemas/Name'}
 CallCreatedEvent:
   allOf:
@@ -98,7 +98,7 @@ CallSplitData:
     - type: object
       required: [reason]
       properties:
-        reason: {type: string, enum: [blind_transfer, leave_conference]}
+        reason: {type: string, enum: [blind_transfer, leave_conference, park]}
 CallSplitEvent:
   allOf:
     - $ref: '#/components/schemas/EventFields'
@@ -225,6 +225,22 @@ RoleChangedEvent:
         type: {type: string, const: leg.role_changed}
         leg_id: {$ref: '#/components/schemas/Name'}
         data: {$ref: '#/components/schemas/RoleChangedData'}
+LegUpdatedData:
+  allOf:
+    - $ref: '#/components/schemas/EventData'
+    - type: object
+      required: [keep_alone]
+      properties:
+        keep_alone: {type: boolean}
+LegUpdatedEvent:
+  allOf:
+    - $ref: '#/components/schemas/EventFields'
+    - type: object
+      required: [type, leg_id, data]
+      properties:
+        type: {type: string, const: leg.updated}
+        leg_id: {$ref: '#/components/schemas/Name'}
+        data: {$ref: '#/components/schemas/LegUpdatedData'}
 FallbackData:
   description: '`fallback.set` has `fallback` unless it removes it. `fallback.skipped` has the `detail` of a rejected command.'
   allOf:
@@ -462,6 +478,7 @@ CallEvent:
     - $ref: '#/components/schemas/LegCreatedEvent'
     - $ref: '#/components/schemas/LegStateEvent'
     - $ref: '#/components/schemas/RoleChangedEvent'
+    - $ref: '#/components/schemas/LegUpdatedEvent'
     - $ref: '#/components/schemas/FallbackEvent'
     - $ref: '#/components/schemas/CallResynchronizedEvent'
     - $ref: '#/components/schemas/LegHangupEvent'

@@ -51,6 +51,7 @@ public final class CallEngine {
             case MUTE -> LegCommands.setMuted(editor, command, true);
             case UNMUTE -> LegCommands.setMuted(editor, command, false);
             case SET_ROLE -> LegCommands.setRole(editor, command);
+            case UPDATE_LEG -> LegCommands.updateLeg(editor, command);
             case DIAL -> LegCommands.dialLeg(editor, command);
             case HANGUP -> Hangups.executeHangup(editor, command);
             case PLAY -> Playbacks.startPlayback(editor, command);
@@ -67,6 +68,7 @@ public final class CallEngine {
             case DEQUEUE -> RoutingCommands.dequeueCall(editor, command);
             case SET_FALLBACK -> Fallbacks.setFallback(editor, command);
             case BLIND_TRANSFER -> Splits.transferLeg(transition, editor, command);
+            case PARK -> Splits.parkLeg(transition, editor, command);
             case LEAVE_CONFERENCE -> Splits.leaveConference(transition, editor, command);
             case ORIGINATE, INCOMING, BRIDGE, ATTENDED_TRANSFER, CONFERENCE, TYPE_UNSPECIFIED, UNRECOGNIZED ->
                 throw new IllegalArgumentException(

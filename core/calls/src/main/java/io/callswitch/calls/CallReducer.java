@@ -137,6 +137,12 @@ public final class CallReducer {
             case PLAYBACK_STARTED -> changes.addPlayback(event);
             case PLAYBACK_FINISHED -> finishPlayback(call, event, changes);
             case LEG_CREATED -> changes.addLeg(event);
+            case LEG_UPDATED -> {
+                updateLeg(call, event, changes);
+                if (getLeg(call, event).isKeptAlone() && !event.keepsAlone()) {
+                    changes.advanceConnectedThrough(event.getTimeMicros());
+                }
+            }
             case FALLBACK_SET, FALLBACK_STARTED, FALLBACK_SKIPPED -> {}
             case LEG_HANGUP -> {
                 WireLeg leg = getLeg(call, event);
@@ -206,6 +212,7 @@ public final class CallReducer {
             }
             case LEG_MUTED -> changes.setMuted(true);
             case LEG_UNMUTED -> changes.setMuted(false);
+            case LEG_UPDATED -> changes.setKeptAlone(event.keepsAlone());
             case LEG_ROLE_CHANGED -> changes.setRole(event);
             case LEG_MEDIA_CHANGED -> changes.setMedia(event);
             case GATHER_STARTED -> changes.setGather(event);

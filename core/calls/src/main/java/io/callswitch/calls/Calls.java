@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** Queries and checks on a call's state. */
 public final class Calls {
@@ -99,6 +100,21 @@ public final class Calls {
         } catch (NumberFormatException _) {
             return false;
         }
+    }
+
+    /** Returns the successor of {@code call} that the leg moved to, or null if it did not move. */
+    public static @Nullable String findSuccessorId(WireCall call, String legId) {
+        for (Successor successor : call.getSuccessors()) {
+            if (successor.legIds().contains(legId)) {
+                return successor.callId();
+            }
+        }
+        return null;
+    }
+
+    /** Returns whether a leg that is not live in {@code call}, and has not moved from it, hung up in it. */
+    public static boolean hasEndedLeg(WireCall call, String legId) {
+        return hasCreatedLeg(call, legId) || call.getEndedInheritedLegIds().contains(legId);
     }
 
     /** Returns the earlier of two deadlines, where 0 means none. */

@@ -4,6 +4,7 @@ import io.callswitch.calls.encoding.CommandCodec;
 import io.callswitch.protocol.ErrorCode;
 import io.callswitch.protocol.Problem;
 import io.callswitch.protocol.proto.Command;
+import io.callswitch.protocol.proto.CommandOrBuilder;
 import io.callswitch.protocol.wire.WireWriter;
 import org.jspecify.annotations.Nullable;
 
@@ -12,7 +13,7 @@ public final class Commands {
     private Commands() {}
 
     /** Returns whether {@code command} is for {@link CallEngine#createCall}. */
-    public static boolean isCreation(Command command) {
+    public static boolean isCreation(CommandOrBuilder command) {
         return command.getType() == Command.Type.ORIGINATE || command.getType() == Command.Type.INCOMING;
     }
 
@@ -31,6 +32,13 @@ public final class Commands {
                         "Call " + call.getCallId() + " has no leg of the ticket's agent, " + agentId + ".");
     }
 
+    /** Returns whether {@code command} supersedes its call by a split. */
+    public static boolean isSplit(Command command) {
+        return command.getType() == Command.Type.BLIND_TRANSFER
+                || command.getType() == Command.Type.LEAVE_CONFERENCE
+                || command.getType() == Command.Type.PARK;
+    }
+
     /** Returns whether an owner of release 0.3.0 would ignore a part of {@code command}. */
     public static boolean needsFormat4(Command command) {
         return command.getHeadersCount() > 0
@@ -38,6 +46,9 @@ public final class Commands {
                 || command.hasFallback()
                 || command.getLoop()
                 || !command.getSenderAgentId().isEmpty()
+                || command.getFollowSuccessors()
+                || command.getType() == Command.Type.PARK
+                || command.getType() == Command.Type.UPDATE_LEG
                 || command.getType() == Command.Type.SET_FALLBACK;
     }
 

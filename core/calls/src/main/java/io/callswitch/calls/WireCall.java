@@ -156,7 +156,7 @@ public final class WireCall extends WireMessage {
                 >= 2;
     }
 
-    List<String> getLegIds() {
+    public List<String> getLegIds() {
         var legIds = new ArrayList<String>(getLegs().size());
         for (WireLeg leg : getLegs()) {
             legIds.add(leg.getLegId());

@@ -14,7 +14,7 @@ import java.util.Objects;
 
 /** An encoded {@link Event}. */
 public final class WireEvent extends WireMessage {
-    public static final int LAST_FIELD = Event.APPLICATION_FIELD_NUMBER;
+    public static final int LAST_FIELD = Event.KEEP_ALONE_FIELD_NUMBER;
 
     private final EventType type;
     private final String legId;
@@ -73,6 +73,10 @@ public final class WireEvent extends WireMessage {
 
     boolean hasGatherId() {
         return hasField(Event.GATHER_ID_FIELD_NUMBER);
+    }
+
+    boolean keepsAlone() {
+        return hasField(Event.KEEP_ALONE_FIELD_NUMBER);
     }
 
     boolean recordsHoldVersion() {

@@ -111,7 +111,7 @@ final class InMemorySwitch implements CallContext {
 
     /** Returns the response. */
     JsonNode sendCommand(String callId, String body) {
-        Command command = CommandJson.parseCommand(parseBody(body), "r" + ++requestCount, sender);
+        Command command = CommandJson.parseCommand(parseBody(body), "r" + ++requestCount, sender, "");
         Transition transition = Commands.isJoin(command)
                 ? CallEngine.joinCalls(getCall(callId), getCall(command.getOtherCallId()), 0, command, this)
                 : CallEngine.executeCommand(getCall(callId), command, this);

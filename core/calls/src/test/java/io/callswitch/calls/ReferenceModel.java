@@ -112,6 +112,17 @@ final class ReferenceModel {
                 emitEvent(call, "leg.role_changed", legId);
             }
             case "blind_transfer" -> splitCall(call, leg, command);
+            case "update_leg" -> {
+                if (leg.keepAlone && !command.get("keep_alone").asBoolean()) {
+                    call.connectedThroughMillis = Math.max(call.connectedThroughMillis, nowMillis);
+                }
+                leg.keepAlone = command.get("keep_alone").asBoolean();
+                emitEvent(call, "leg.updated", legId);
+            }
+            case "park" -> {
+                requireState(call.legs.size() > 1);
+                splitCall(call, leg, command);
+            }
             case "leave_conference" -> {
                 requireState(call.conference);
                 splitCall(call, leg, command);

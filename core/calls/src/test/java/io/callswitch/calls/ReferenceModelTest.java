@@ -132,7 +132,8 @@ class ReferenceModelTest {
         String queue = ",'queue':'" + pickQueue() + "'";
         String keep = includeRandomly(",'keep_on_failure':true");
         return switch (type) {
-            case "answer", "hold", "unhold", "mute", "unmute", "stop_gather", "leave_conference" -> leg;
+            case "answer", "hold", "unhold", "mute", "unmute", "stop_gather", "leave_conference", "park" -> leg;
+            case "update_leg" -> leg + ",'keep_alone':" + random.nextBoolean();
             case "dial" -> ",'to':'2'" + createLegOptions();
             case "hangup" -> includeRandomly(leg);
             case "play" -> ",'text':'Hello'" + includeRandomly(leg);

@@ -12,6 +12,7 @@ public final class CallIds {
     private static final int NUMBER_RADIX = 36;
     private static final int MAX_SHARD_DIGITS = 5;
     private static final int MAX_NUMBER_DIGITS = 12;
+    private static final int MAX_ORDINAL_DIGITS = 10;
 
     private CallIds() {}
 
@@ -31,6 +32,14 @@ public final class CallIds {
     /** Returns the id of a conference's first call, and any other id unchanged. */
     public static String resolveFirstCallId(String id) {
         return isConferenceId(id) ? "c" + id.substring(1) : id;
+    }
+
+    /** Returns the id of the call that created the leg, or {@code legId} itself if that is no leg id. */
+    public static String parseCreatingCallId(String legId) {
+        int separatorIndex = legId.lastIndexOf('-');
+        String callId = legId.substring(0, Math.max(0, separatorIndex));
+        long ordinal = parseCanonicalNumber(legId, separatorIndex + 1, legId.length(), 10, MAX_ORDINAL_DIGITS);
+        return isCallId(callId) && ordinal > 0 ? callId : legId;
     }
 
     public static boolean isCallId(String id) {

@@ -1,6 +1,7 @@
 package io.callswitch.shard;
 
 import io.callswitch.calls.Commands;
+import io.callswitch.protocol.CallIds;
 import io.callswitch.protocol.ClusterView;
 import io.callswitch.protocol.ErrorCode;
 import io.callswitch.protocol.Problem;
@@ -85,7 +86,14 @@ public final class CallRequests {
             callback.accept(
                     Result.ofError(
                             ErrorCode.UNAVAILABLE,
-                            "headers, media, fallback, loop and command tickets need every node and trunk to run release 0.4.0."));
+                            "headers, media, fallback, loop, park, update_leg, follow_successors, commands to a leg and command tickets need every node and trunk to run release 0.4.0."));
+            return;
+        }
+        if (CallIds.isConferenceId(request.getCommand().getFollowedCallId())) {
+            callback.accept(Result.ofError(
+                    ErrorCode.INVALID_REQUEST,
+                    "follow_successors needs a call id or a leg_id, but " + request.getTargetId()
+                            + " is a conference id, which already names its newest call."));
             return;
         }
         submitRequest(

@@ -116,13 +116,19 @@ public final class CallswitchClient implements AutoCloseable {
 
     /** Sends a command to a call or conference. It takes effect at most once, however often it is retried. */
     public CompletableFuture<CommandResult> sendCommand(String callId, Command command) {
-        return sendAction(callId, "command", createBody(command), settings.policy())
+        return sendAction(new Address("call", callId), "command", createBody(command), settings.policy())
+                .thenApply(CommandResult::new);
+    }
+
+    /** Sends a command to whichever call has the leg. It takes effect at most once, wherever the leg moves between its attempts. */
+    public CompletableFuture<CommandResult> sendLegCommand(String legId, Command command) {
+        return sendAction(new Address("leg", legId), "command", createBody(command), settings.policy())
                 .thenApply(CommandResult::new);
     }
 
     /** Posts a signal and returns its confirmation once it is saved. */
     public CompletableFuture<JsonNode> sendSignal(String callId, Signal signal) {
-        return sendAction(callId, "signal", signal.toMap(), settings.policy());
+        return sendAction(new Address("call", callId), "signal", signal.toMap(), settings.policy());
     }
 
     /** Returns whether a command to {@code callId} would now go straight to the node that last reported owning it. */
@@ -261,8 +267,8 @@ public final class CallswitchClient implements AutoCloseable {
     }
 
     private CompletableFuture<JsonNode> sendAction(
-            @Nullable String callId, String kind, Map<String, Object> body, RetryPolicy policy) {
-        return routeAction(callId, kind, body, policy)
+            @Nullable Address address, String kind, Map<String, Object> body, RetryPolicy policy) {
+        return routeAction(address, kind, body, policy)
                 .exceptionallyCompose(error -> CompletableFuture.failedFuture(
                         error instanceof CallswitchException failure
                                         && body.get("request_id") instanceof String requestId
@@ -271,23 +277,30 @@ public final class CallswitchClient implements AutoCloseable {
     }
 
     private CompletableFuture<JsonNode> routeAction(
-            @Nullable String callId, String kind, Map<String, Object> body, RetryPolicy policy) {
-        EndpointGroup nodes = callId == null
+            @Nullable Address address, String kind, Map<String, Object> body, RetryPolicy policy) {
+        EndpointGroup nodes = address == null
                 ? owners.routeCreation(String.valueOf(body.get("request_id")))
-                : owners.routeRequest(callId);
+                : owners.routeRequest(address.id());
         if (settings.commandTransport() == CommandTransport.WEBSOCKET) {
             byte[] envelope = Json.MAPPER.writeValueAsBytes(
-                    callId == null ? Map.of(kind, body) : Map.of("call_id", callId, kind, body));
+                    address == null
+                            ? Map.of(kind, body)
+                            : Map.of(address.resource() + "_id", address.id(), kind, body));
             if (envelope.length <= MAX_PIPELINED_BYTES) {
-                return requests.sendPipelined(nodes, policy, envelope, () -> formatActionPath(callId, kind), kind);
+                return requests.sendPipelined(nodes, policy, envelope, () -> formatActionPath(address, kind), kind);
             }
         }
-        return requests.sendHttp(nodes, policy, HttpMethod.POST, formatActionPath(callId, kind), body);
+        return requests.sendHttp(nodes, policy, HttpMethod.POST, formatActionPath(address, kind), body);
     }
 
-    private static String formatActionPath(@Nullable String callId, String kind) {
-        return callId == null ? "/v1/calls" : Paths.formatResource("calls", callId) + "/" + kind + "s";
+    private static String formatActionPath(@Nullable Address address, String kind) {
+        return address == null
+                ? "/v1/calls"
+                : Paths.formatResource(address.resource() + "s", address.id()) + "/" + kind + "s";
     }
+
+    /** The call or leg that an action names. A creation has none. */
+    private record Address(String resource, String id) {}
 
     private CompletableFuture<Journal> readJournalPages(
             String callId, long afterSequence, List<Event> events, boolean earlierPageTruncated) {

@@ -18,6 +18,10 @@ final class CallContentRules {
             call.releaseCauses.applyFirstEvent(event);
         } else if (event.type().equals("leg.role_changed")) {
             call.releaseCauses.setRole(event.legId(), event.data().role());
+        } else if (event.type().equals("leg.updated")) {
+            call.releaseCauses.applyUpdate(event);
+        } else if (event.type().equals("leg.created")) {
+            call.releaseCauses.setKeptAlone(event.legId(), event.data().keepAlone());
         }
         switch (event.type()) {
             case "call.created", "call.joined", "leg.created" -> addLegs(call, event);

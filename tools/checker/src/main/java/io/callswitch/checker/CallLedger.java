@@ -14,7 +14,7 @@ final class CallLedger {
     private static final int ENDED = 1;
     private static final int SUPERSEDED = 2;
     private static final int DELEGATED = 3;
-    private static final Set<String> SPLIT_REASONS = Set.of("blind_transfer", "leave_conference");
+    private static final Set<String> SPLIT_REASONS = Set.of("blind_transfer", "leave_conference", "park");
 
     private final Findings findings;
     private final EventWindow window;

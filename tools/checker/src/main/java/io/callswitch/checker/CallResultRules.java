@@ -21,9 +21,8 @@ final class CallResultRules {
         }
         switch (event.type()) {
             case "call.created", "call.joined" -> startCall(call, event);
-            case "leg.created" ->
-                getParty(event.legId()).releasedIfAlone = !event.data().keepAlone();
-            case "call.split" -> getParty(event.legId()).releasedIfAlone = false;
+            case "leg.created" -> getParty(event.legId()).dialed = true;
+            case "call.split" -> getParty(event.legId()).dialed = false;
             case "leg.role_changed" ->
                 getParty(event.legId()).role = event.data().role();
             case "leg.answered" -> answerOthers(call, event.legId(), event);
@@ -37,7 +36,11 @@ final class CallResultRules {
     /** Returns whether the leg is a dialed party outside a conference, which the hangup of its only peer would release. */
     boolean isReleasedByPeer(CallModel call, String legId) {
         Party party = parties.findValue(legId);
-        return party != null && party.releasedIfAlone && !party.everEnqueued && !call.conference;
+        return party != null
+                && party.dialed
+                && !call.releaseCauses.isKeptAlone(legId)
+                && !party.everEnqueued
+                && !call.conference;
     }
 
     private void startCall(CallModel call, Event event) {
@@ -72,6 +75,12 @@ final class CallResultRules {
             findings.report(
                     Rule.LEG_NOT_RELEASED, event + " ends a dialed leg that was left alone at " + party.releaseTime);
         }
+        String reason = event.data().reason();
+        boolean followsDeparture = reason.equals("peer_hangup") || reason.equals("blind_transfer");
+        if (reason.equals("park") || (followsDeparture && call.releaseCauses.isKeptAlone(event.legId()))) {
+            findings.report(
+                    Rule.KEPT_LEG_RELEASED, event + " releases a leg that must stay, with the reason " + reason);
+        }
         // A delayed hangup or deadline can precede the answer.
         if (event.legId().equals(call.waitingLegId)
                 && (event.signalSequence() != 0 || !event.data().estimated())
@@ -88,7 +97,7 @@ final class CallResultRules {
     /** A peer is not alone before the call's creation or last departure, so its own hangup before that time may end it instead. */
     private void requireRelease(CallModel call, String peerLegId, Event hangup) {
         Party peer = getParty(peerLegId);
-        if (!peer.releasedIfAlone || call.isWaiting(peerLegId)) {
+        if (!peer.dialed || call.releaseCauses.isKeptAlone(peerLegId) || call.isWaiting(peerLegId)) {
             return;
         }
         peer.aloneAtMicros = call.releaseCauses.getConnectedThroughMicros();
@@ -130,7 +139,7 @@ final class CallResultRules {
 
     /** What these rules know of one live leg. */
     private static final class Party {
-        boolean releasedIfAlone;
+        boolean dialed;
         boolean everEnqueued;
         String role = "";
 

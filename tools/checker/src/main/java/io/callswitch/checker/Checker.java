@@ -169,6 +169,11 @@ public final class Checker {
         pipeline.submitInput(new Input.Client(command, List.of()));
     }
 
+    /** Records that the command of the preceding attempt follows the leg {@code legId}, or its call if that is empty. */
+    public void recordAddress(String requestId, String legId) {
+        pipeline.submitInput(new Input.Client(new Observation.Address(requestId, legId), List.of()));
+    }
+
     /** Records the HTTP status and JSON body of an attempt. An attempt with no response needs no call. */
     public void recordResponse(String requestId, int status, byte[] body) {
         recordResponse(requestId, status, PublicJson.parseResponse(body));

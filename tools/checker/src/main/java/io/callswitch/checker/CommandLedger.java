@@ -38,8 +38,14 @@ final class CommandLedger {
             entry("conference", List.of("call.joined")),
             entry("blind_transfer", List.of("call.split")),
             entry("leave_conference", List.of("call.split")),
+            entry("park", List.of("call.split")),
+            entry("update_leg", List.of("leg.updated")),
             entry("set_fallback", List.of("fallback.set")),
             entry("set_role", List.of("leg.role_changed")));
+
+    /** The commands whose result event may name another leg than the one that they follow. */
+    private static final Set<String> CALL_COMMAND_TYPES =
+            Set.of("dial", "stop_playback", "enqueue", "dequeue", "bridge", "attended_transfer", "conference");
 
     private final Findings findings;
     private final Map<String, PendingCommand> pendingCommands = new LinkedHashMap<>();
@@ -70,6 +76,13 @@ final class CommandLedger {
     void addAttempt(String requestId, String type) {
         if (finishedOutcomes.getValue(requestId) == FinishedIds.ABSENT) {
             pendingCommands.computeIfAbsent(requestId, _ -> new PendingCommand(++commandCount, type)).attemptCount++;
+        }
+    }
+
+    void setAddress(String requestId, String legId) {
+        PendingCommand command = pendingCommands.get(requestId);
+        if (command != null) {
+            command.followedLegId = legId;
         }
     }
 
@@ -144,8 +157,29 @@ final class CommandLedger {
                     response.isSuccess() ? Rule.RESULT_MISMATCH : Rule.FAILED_COMMAND_APPLIED,
                     "request " + requestId + " got " + response + ", but has the result " + result);
         }
+        if (command.followedLegId != null && missesAddress(command, command.followedLegId, response)) {
+            findings.report(
+                    Rule.ADDRESS_MISMATCH,
+                    command.type + " " + requestId + " follows "
+                            + (command.followedLegId.isEmpty() ? "its call" : command.followedLegId) + ", but got "
+                            + response);
+        }
         pendingCommands.remove(requestId);
         finishedOutcomes.putValue(requestId, response.fingerprint());
+    }
+
+    /** Only a split into two calls stops a command that follows a call. The error of a join may be about its other call. */
+    private static boolean missesAddress(PendingCommand command, String legId, Response response) {
+        Event result = command.result;
+        if (result != null) {
+            return !legId.isEmpty()
+                    && !result.legId().isEmpty()
+                    && !result.legId().equals(legId)
+                    && !CALL_COMMAND_TYPES.contains(command.type);
+        }
+        return response.code().equals("call_superseded")
+                && !List.of("call.joined").equals(RESULT_TYPES.get(command.type))
+                && (!legId.isEmpty() || response.successorCount() != 2);
     }
 
     /**
@@ -153,7 +187,7 @@ final class CommandLedger {
      *
      * @param fingerprint a hash of the status and the parsed body: positive for a success and otherwise negative
      */
-    record Response(int status, String code, String callId, long sequence, int fingerprint) {
+    record Response(int status, String code, String callId, long sequence, int successorCount, int fingerprint) {
         private static final int SUCCESS_STATUS = 200;
         /** Excludes 422, which is the outcome of another body under the same id. */
         private static final Set<Integer> REJECTION_STATUSES = Set.of(400, 404, 409, 413);
@@ -167,6 +201,7 @@ final class CommandLedger {
                     body.path("code").asString(""),
                     body.path("call_id").asString(""),
                     body.path("sequence").asLong(0),
+                    body.path("successors").size(),
                     status == SUCCESS_STATUS ? magnitude : -magnitude);
         }
 
@@ -197,6 +232,10 @@ final class CommandLedger {
         final String type;
         int attemptCount;
         int refusalCount;
+
+        /** Empty for a command that follows its call, and null for one that follows nothing. */
+        @Nullable
+        String followedLegId;
 
         @Nullable
         Response response;

@@ -12,6 +12,7 @@ import tools.jackson.databind.JsonNode;
 @JsonSubTypes({
     @JsonSubTypes.Type(value = Observation.Header.class, name = "history"),
     @JsonSubTypes.Type(value = Observation.Command.class, name = "command"),
+    @JsonSubTypes.Type(value = Observation.Address.class, name = "address"),
     @JsonSubTypes.Type(value = Observation.Response.class, name = "response"),
     @JsonSubTypes.Type(value = Observation.Signal.class, name = "signal"),
     @JsonSubTypes.Type(value = Observation.SignalConfirmation.class, name = "signal_confirmation"),
@@ -42,6 +43,8 @@ sealed interface Observation {
     }
 
     record Command(String requestId, String type) implements Observation {}
+
+    record Address(String requestId, String legId) implements Observation {}
 
     record Response(String requestId, int status, String body) implements Observation {}
 

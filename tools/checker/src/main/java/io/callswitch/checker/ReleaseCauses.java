@@ -9,6 +9,7 @@ import java.util.stream.Stream;
 final class ReleaseCauses {
     private long expiresAtMicros = Long.MAX_VALUE;
     private final Set<String> inaudibleLegIds = new HashSet<>(0);
+    private final Set<String> keptLegIds = new HashSet<>(0);
     private long connectedThroughMicros;
     private long ringingThroughMicros;
     private long previousHangupMicros;
@@ -28,7 +29,31 @@ final class ReleaseCauses {
         if (!Set.of("incoming", "originate").contains(event.data().reason())) {
             connectedThroughMicros = event.getTimeMicros();
         }
-        event.data().legs().forEach(leg -> setRole(Objects.requireNonNull(leg.legId()), leg.role()));
+        for (Event.Data leg : event.data().legs()) {
+            String legId = Objects.requireNonNull(leg.legId());
+            setRole(legId, leg.role());
+            setKeptAlone(legId, leg.keepAlone());
+        }
+    }
+
+    /** No delayed hangup releases a leg at a time when it still had {@code keep_alone}. */
+    void applyUpdate(Event update) {
+        if (isKeptAlone(update.legId()) && !update.data().keepAlone()) {
+            connectedThroughMicros = Math.max(connectedThroughMicros, update.getTimeMicros());
+        }
+        setKeptAlone(update.legId(), update.data().keepAlone());
+    }
+
+    void setKeptAlone(String legId, boolean keptAlone) {
+        if (keptAlone) {
+            keptLegIds.add(legId);
+        } else {
+            keptLegIds.remove(legId);
+        }
+    }
+
+    boolean isKeptAlone(String legId) {
+        return keptLegIds.contains(legId);
     }
 
     static boolean isInaudible(String role) {

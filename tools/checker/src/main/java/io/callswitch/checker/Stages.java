@@ -95,6 +95,8 @@ final class Stages {
             case Input.Client client -> {
                 if (client.observation instanceof Observation.Command command) {
                     commands.addAttempt(command.requestId(), command.type());
+                } else if (client.observation instanceof Observation.Address address) {
+                    commands.setAddress(address.requestId(), address.legId());
                 }
                 client.commandNumber = commands.getCommandCount();
             }

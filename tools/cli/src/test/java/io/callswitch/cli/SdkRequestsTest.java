@@ -59,6 +59,8 @@ class SdkRequestsTest {
                         Command.blindTransferToQueue(LEG_ID, "sales"),
                         Command.conference(CALL_ID),
                         Command.leaveConference(LEG_ID),
+                        Command.park(LEG_ID).withFollowSuccessors(),
+                        Command.updateLeg(LEG_ID, /* keepAlone= */ false),
                         Command.setFallback()
                                 .withFallback(
                                         Duration.ofSeconds(5),

@@ -148,6 +148,13 @@ public final class LegCommands {
         editor.emitResult(command, createLegEvent(muted ? EventType.LEG_MUTED : EventType.LEG_UNMUTED, leg.getLegId()));
     }
 
+    /** Releases nobody, because only a departure does. */
+    public static void updateLeg(CallEditor editor, Command command) {
+        WireLeg leg = Calls.requireLeg(editor.getCall(), command.getLegId());
+        editor.emitResult(
+                command, createLegEvent(EventType.LEG_UPDATED, leg.getLegId()).setKeepsAlone(command.getKeepAlone()));
+    }
+
     public static void setRole(CallEditor editor, Command command) {
         WireLeg leg = requireConferenceLeg(editor.getCall(), command.getLegId());
         if (leg.getRole() == command.getRole()) {

@@ -62,6 +62,15 @@ public final class CallPatch {
         int field = leg.isAnswered()
                 ? CallState.CONNECTED_THROUGH_MICROS_FIELD_NUMBER
                 : CallState.RINGING_THROUGH_MICROS_FIELD_NUMBER;
+        advanceTime(field, timeMicros);
+    }
+
+    /** Keeps a delayed hangup from releasing any leg before {@code timeMicros}. */
+    public void advanceConnectedThrough(long timeMicros) {
+        advanceTime(CallState.CONNECTED_THROUGH_MICROS_FIELD_NUMBER, timeMicros);
+    }
+
+    private void advanceTime(int field, long timeMicros) {
         if (timeMicros > call.getLong(field)) {
             editor.setFixed64(field, timeMicros);
         }

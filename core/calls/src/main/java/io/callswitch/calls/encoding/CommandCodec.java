@@ -15,7 +15,7 @@ public final class CommandCodec {
 
     private CommandCodec() {}
 
-    /** Returns the command without its request id, which is its first field, its original fingerprint, its trunk instance and its sender. */
+    /** Returns the command without its request id, which is its first field, its original fingerprint, its trunk instance, its sender and what it follows. */
     public static WireWriter encodeArguments(Command command) {
         var output = new WireWriter(USUAL_COMMAND_BYTES + command.getUserData().length());
         output.writeVarint(Command.TYPE_FIELD_NUMBER, command.getTypeValue());

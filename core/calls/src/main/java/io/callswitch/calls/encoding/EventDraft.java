@@ -25,6 +25,7 @@ public final class EventDraft {
     private String gatherId = "";
     private boolean recordsHoldVersion;
     private boolean isFallback;
+    private boolean keepsAlone;
     private @Nullable Fallback fallback;
     private long signalSequence;
     private long stayAnsweredAtMicros;
@@ -91,6 +92,11 @@ public final class EventDraft {
 
     public EventDraft setGatherId(String newGatherId) {
         gatherId = newGatherId;
+        return this;
+    }
+
+    public EventDraft setKeepsAlone(boolean keeps) {
+        keepsAlone = keeps;
         return this;
     }
 
@@ -181,6 +187,7 @@ public final class EventDraft {
         if (!application.isEmpty() && context.canWriteFormat4()) {
             output.writeString(Event.APPLICATION_FIELD_NUMBER, application);
         }
+        output.writeBoolean(Event.KEEP_ALONE_FIELD_NUMBER, keepsAlone);
         return new WireEvent(output.wrapMessage(output.endContent(start), WireEvent.LAST_FIELD), type, legId);
     }
 

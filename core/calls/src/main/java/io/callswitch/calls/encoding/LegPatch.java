@@ -21,6 +21,10 @@ public record LegPatch(WireLeg leg, WireEditor editor) {
         editor.setVarint(Leg.MUTED_FIELD_NUMBER, muted ? 1 : 0);
     }
 
+    public void setKeptAlone(boolean keptAlone) {
+        editor.setVarint(Leg.KEEP_ALONE_FIELD_NUMBER, keptAlone ? 1 : 0);
+    }
+
     public void setRole(WireEvent event) {
         editor.setVarint(Leg.ROLE_FIELD_NUMBER, event.getLong(Event.ROLE_FIELD_NUMBER));
     }

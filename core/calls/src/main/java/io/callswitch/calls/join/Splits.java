@@ -35,7 +35,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One split: {@code blind_transfer} or {@code leave_conference}. The first target has the leg that moves. The second,
+ * One split: {@code blind_transfer}, {@code leave_conference} or {@code park}. The first target has the leg that moves. The second,
  * if any leg remains, has the others.
  */
 public final class Splits {
@@ -138,6 +138,14 @@ public final class Splits {
         new Splits(transition, editor, command, leg).emitEvents("");
     }
 
+    public static void parkLeg(TransitionBuilder transition, CallEditor editor, Command command) {
+        WireLeg leg = Calls.requireLeg(editor.getCall(), command.getLegId());
+        if (editor.getCall().getLegs().size() == 1) {
+            throw Calls.createInvalidState("Leg " + leg.getLegId() + " is already the only leg of its call.");
+        }
+        new Splits(transition, editor, command, leg).emitEvents("");
+    }
+
     private static CallState.Builder createTarget(TransitionBuilder transition, CallState source, List<Leg> legs) {
         CallState.Builder target = CallState.newBuilder()
                 .setCallId(transition.allocateCallId())
@@ -217,7 +225,7 @@ public final class Splits {
     private void startRemainingCall(CallEditor editor) {
         editor.emitEvent(createFirstEvent());
         editor.limitPartiesWatermarkMicros(sourceEditor.getPartiesWatermarkMicros());
-        // A leg that only leaves a conference may return, so that releases nobody.
+        // A leg that leaves a conference or is parked may return, so that releases nobody.
         if (reason == Reason.BLIND_TRANSFER
                 && !Releases.canContinueAfterTransfer(editor.getCall(), movesParty, movesTarget)) {
             Hangups.releaseLegs(editor, leg -> !leg.isKeptAlone(), HangupCause.NORMAL_CLEARING, reason);

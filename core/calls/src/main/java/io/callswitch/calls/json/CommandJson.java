@@ -35,7 +35,7 @@ public final class CommandJson {
      * @param idempotencyKey the {@code Idempotency-Key} header, which may replace {@code request_id}
      */
     public static Command parseCreation(RequestObject body, @Nullable String idempotencyKey, CommandSender sender) {
-        Command command = parseAnyCommand(body, idempotencyKey, sender);
+        Command command = parseAnyCommand(body, idempotencyKey, sender, /* pathLegId= */ "");
         if (!Commands.isCreation(command)) {
             throw createInvalidRequest(
                     "type must be originate or incoming. Send other commands to /v1/calls/{call_id}/commands.");
@@ -44,12 +44,13 @@ public final class CommandJson {
     }
 
     public static Command parseCommand(RequestObject body, @Nullable String idempotencyKey) {
-        return parseCommand(body, idempotencyKey, CommandSender.ANONYMOUS);
+        return parseCommand(body, idempotencyKey, CommandSender.ANONYMOUS, /* pathLegId= */ "");
     }
 
-    /** Parses the body of {@code POST /v1/calls/{call_id}/commands}. */
-    public static Command parseCommand(RequestObject body, @Nullable String idempotencyKey, CommandSender sender) {
-        Command command = parseAnyCommand(body, idempotencyKey, sender);
+    /** Parses the body of {@code POST /v1/legs/{leg_id}/commands}, or of {@code POST /v1/calls/{call_id}/commands} if {@code pathLegId} is empty. */
+    public static Command parseCommand(
+            RequestObject body, @Nullable String idempotencyKey, CommandSender sender, String pathLegId) {
+        Command command = parseAnyCommand(body, idempotencyKey, sender, pathLegId);
         if (Commands.isCreation(command)) {
             throw createInvalidRequest("The types originate and incoming create a call. Send them to /v1/calls.");
         }
@@ -73,13 +74,18 @@ public final class CommandJson {
         });
     }
 
-    private static Command parseAnyCommand(RequestObject body, @Nullable String idempotencyKey, CommandSender sender) {
+    private static Command parseAnyCommand(
+            RequestObject body, @Nullable String idempotencyKey, CommandSender sender, String pathLegId) {
         var fields = new FieldReader(body);
         Command.Builder command = Command.newBuilder()
                 .setType(fields.requireEnum("type", EnumNames.COMMAND_TYPES))
                 .setRequestId(readRequestId(fields, idempotencyKey))
                 .setApplication(sender.application())
                 .setSenderAgentId(sender.agentId());
+        if (!Commands.isCreation(command)) {
+            command.setFollowSuccessors(fields.readBoolean("follow_successors") || !pathLegId.isEmpty())
+                    .setFollowedLegId(pathLegId);
+        }
         return completeCommand(body, fields, command);
     }
 
@@ -87,7 +93,19 @@ public final class CommandJson {
     static Command completeCommand(RequestObject body, FieldReader fields, Command.Builder command) {
         readArguments(fields, command.setUserData(fields.readText("user_data")));
         fields.rejectUnknownFields();
+        if (command.getFollowSuccessors() && !command.getLegId().isEmpty()) {
+            followLeg(command);
+        }
         return normalizeNumbers(command.build(), body.hasValue("to"));
+    }
+
+    private static void followLeg(Command.Builder command) {
+        String pathLegId = command.getFollowedLegId();
+        if (!pathLegId.isEmpty() && !pathLegId.equals(command.getLegId())) {
+            throw createInvalidRequest("leg_id is " + FieldReader.quoteValue(command.getLegId())
+                    + ", but the command addresses the leg " + FieldReader.quoteValue(pathLegId) + ".");
+        }
+        command.setFollowedLegId(command.getLegId());
     }
 
     /** A retry is compared as it was sent, so its outcome does not depend on the normalization of the release that stored it. */
@@ -107,16 +125,17 @@ public final class CommandJson {
         switch (command.getType()) {
             case ORIGINATE -> readCreation(fields, command);
             case INCOMING -> readIncoming(fields, command);
-            case ANSWER, HOLD, UNHOLD, MUTE, UNMUTE, STOP_GATHER, LEAVE_CONFERENCE -> readLegId(fields, command);
+            case ANSWER, HOLD, UNHOLD, MUTE, UNMUTE, STOP_GATHER, LEAVE_CONFERENCE, PARK -> readLegId(fields, command);
+            case UPDATE_LEG -> readLegId(fields, command).setKeepAlone(fields.requireBoolean("keep_alone"));
             case DIAL -> readLegOptions(fields, command.setTo(fields.requireName("to")));
-            case HANGUP -> command.setLegId(fields.readName("leg_id")).setCause(fields.readCause());
+            case HANGUP -> readOptionalLegId(fields, command).setCause(fields.readCause());
             case SET_FALLBACK -> FallbackJson.readFallback(fields, command);
             case PLAY -> readPlayback(fields, command);
             case STOP_PLAYBACK ->
                 command.setPlaybackId(fields.requireName("playback_id")).setLegId(fields.readName("leg_id"));
             case GATHER -> readGather(fields, command);
             case SEND_DTMF ->
-                command.setLegId(fields.requireName("leg_id"))
+                readLegId(fields, command)
                         .setDigits(requireKeys("digits", fields.requireName("digits"), CallLimits.MAX_DIGIT_COUNT));
             case SET_ATTRIBUTES -> command.addAllAttributes(convertAttributes(fields.requireObject("attributes")));
             case ENQUEUE -> command.setQueue(fields.requireLabel("queue"));
@@ -127,8 +146,7 @@ public final class CommandJson {
             case CONFERENCE ->
                 command.setOtherCallId(fields.requireName("other_call_id"))
                         .setRole(fields.readEnum("role", EnumNames.ROLES, ConferenceRole.PARTICIPANT));
-            case SET_ROLE ->
-                command.setLegId(fields.requireName("leg_id")).setRole(fields.requireEnum("role", EnumNames.ROLES));
+            case SET_ROLE -> readLegId(fields, command).setRole(fields.requireEnum("role", EnumNames.ROLES));
             case START_RECORDING,
                     PAUSE_RECORDING,
                     RESUME_RECORDING,
@@ -140,7 +158,16 @@ public final class CommandJson {
 
     /** A fallback's command gets its leg when it runs. */
     private static Command.Builder readLegId(FieldReader fields, Command.Builder command) {
+        if (!command.getFollowedLegId().isEmpty()) {
+            return readOptionalLegId(fields, command);
+        }
         return command.getIsFallback() ? command : command.setLegId(fields.requireName("leg_id"));
+    }
+
+    /** The leg that a command addresses is its default. */
+    private static Command.Builder readOptionalLegId(FieldReader fields, Command.Builder command) {
+        String legId = fields.readName("leg_id");
+        return command.setLegId(legId.isEmpty() ? command.getFollowedLegId() : legId);
     }
 
     private static String readRequestId(FieldReader fields, @Nullable String idempotencyKey) {
@@ -189,7 +216,7 @@ public final class CommandJson {
     }
 
     private static void readPlayback(FieldReader fields, Command.Builder command) {
-        command.setLegId(fields.readName("leg_id"))
+        readOptionalLegId(fields, command)
                 .setMedia(fields.readText("media"))
                 .setText(fields.readText("text"))
                 .setLoop(fields.readBoolean("loop"));
@@ -199,7 +226,7 @@ public final class CommandJson {
     }
 
     private static void readGather(FieldReader fields, Command.Builder command) {
-        command.setLegId(fields.requireName("leg_id"))
+        readLegId(fields, command)
                 .setMaxDigits((int) fields.requirePositiveInteger("max_digits", CallLimits.MAX_DIGIT_COUNT))
                 .setTerminator(requireKeys("terminator", fields.readName("terminator"), 1))
                 .setTimeoutMs(fields.readTimeoutMillis("timeout_ms"))

@@ -111,6 +111,9 @@ public final class EventJson {
             output.writeObject(
                     "call", output.readMessage(event, Event.CALL_CONTEXT_FIELD_NUMBER), CallJson::writeContent);
         }
+        if (WireEvent.readType(event) == EventType.LEG_UPDATED) {
+            output.writeBoolean("keep_alone", event.hasField(Event.KEEP_ALONE_FIELD_NUMBER));
+        }
         FallbackJson.writeFallback(output, event, Event.FALLBACK_FIELD_NUMBER);
         if (event.hasField(Event.IS_FALLBACK_FIELD_NUMBER)) {
             output.writeBoolean("by_fallback", true);

@@ -121,10 +121,18 @@ final class FieldReader {
 
     boolean readBoolean(String field) {
         JsonNode node = readNode(field);
-        if (node != null && !node.isBoolean()) {
+        return node != null && convertBoolean(field, node);
+    }
+
+    boolean requireBoolean(String field) {
+        return convertBoolean(field, requireNode(field));
+    }
+
+    private static boolean convertBoolean(String field, JsonNode node) {
+        if (!node.isBoolean()) {
             throw createInvalidRequest(field + " must be true or false.");
         }
-        return node != null && node.booleanValue();
+        return node.booleanValue();
     }
 
     <E extends Enum<E>> E readEnum(String field, EnumNames<E> names, E defaultValue) {

@@ -8,7 +8,6 @@ import io.callswitch.calls.CallEngine;
 import io.callswitch.calls.CallLimits;
 import io.callswitch.calls.Calls;
 import io.callswitch.calls.HangupCause;
-import io.callswitch.calls.Successor;
 import io.callswitch.calls.TransitionBuilder;
 import io.callswitch.calls.WireCall;
 import io.callswitch.calls.WireLeg;
@@ -173,14 +172,13 @@ public final class Signals {
 
     private static SignalResult locateLeg(WireCall call, Signal signal) {
         String legId = signal.getLegId();
-        for (Successor successor : call.getSuccessors()) {
-            if (successor.legIds().contains(legId)) {
-                return new SignalResult.Forward(successor.callId());
-            }
+        String successorId = Calls.findSuccessorId(call, legId);
+        if (successorId != null) {
+            return new SignalResult.Forward(successorId);
         }
-        boolean hungUp = Calls.hasCreatedLeg(call, legId)
-                || call.getEndedInheritedLegIds().contains(legId);
-        return hungUp ? ReleasedLegs.classifySignal(call, signal) : new SignalResult.UnknownLeg();
+        return Calls.hasEndedLeg(call, legId)
+                ? ReleasedLegs.classifySignal(call, signal)
+                : new SignalResult.UnknownLeg();
     }
 
     /** Returns the event that {@code signal} maps to, or null if it does not apply to the leg's state. */

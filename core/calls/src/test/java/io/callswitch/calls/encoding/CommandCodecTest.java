@@ -22,6 +22,9 @@ class CommandCodecTest {
                         .clearTrunkInstanceId()
                         .clearApplication()
                         .clearSenderAgentId()
+                        .clearFollowSuccessors()
+                        .clearFollowedLegId()
+                        .clearFollowedCallId()
                         .build()
                         .toByteString());
     }

@@ -55,7 +55,7 @@ class RedactionTest {
             Event: request_id signal_sequence sources targets occurred_at_micros reason source_call_id
             Event: other_queue call_context stay_answered_at_micros typed_at_micros gather_id
             Event: records_hold_version is_fallback fallback application call new_leg bill attribute_changes
-            Event: queue_stay playback gather recording role
+            Event: queue_stay playback gather recording role keep_alone
             NewLeg: leg attributes
             Bill: leg ended_at_micros cause hung_up_by estimated records_departure records_release
             Bill: estimates_stay

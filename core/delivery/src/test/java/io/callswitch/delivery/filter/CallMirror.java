@@ -114,6 +114,13 @@ final class CallMirror {
             case "leg.muted" -> leg.put("muted", true);
             case "leg.unmuted" -> leg.put("muted", false);
             case "leg.role_changed" -> leg.set("role", data.get("role"));
+            case "leg.updated" -> {
+                if (data.get("keep_alone").asBoolean()) {
+                    leg.put("keep_alone", true);
+                } else {
+                    leg.remove("keep_alone");
+                }
+            }
             case "gather.started" -> leg.set("gather", data);
             case "gather.finished" -> {
                 leg.remove("gather");

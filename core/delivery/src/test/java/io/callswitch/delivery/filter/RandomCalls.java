@@ -52,6 +52,9 @@ final class RandomCalls implements CallContext {
             "'set_role',$leg,'role':'monitor'",
             "'set_fallback','fallback':{'after_ms':1$n,'commands':[{'type':'hangup'}]}",
             "'leave_conference',$leg",
+            "'park',$leg",
+            "'update_leg',$leg,'keep_alone':true",
+            "'update_leg',$leg,'keep_alone':false",
             "'blind_transfer',$leg,'queue':'q$n'",
             "'blind_transfer',$leg,'agent_id':'a$n'");
 

@@ -229,7 +229,7 @@ public final class LoopAdmission {
     /** The event of a join or split has the state of every leg, so filling a conference costs the square of its size. */
     private int getCopiedBytes(ShardRequest request) {
         Command.Type type = request.getCommand().getType();
-        return type == Command.Type.CONFERENCE || type == Command.Type.LEAVE_CONFERENCE
+        return type == Command.Type.CONFERENCE || type == Command.Type.LEAVE_CONFERENCE || type == Command.Type.PARK
                 ? shards.estimateTargetBytes(request)
                 : 0;
     }

@@ -8,6 +8,7 @@ import io.callswitch.calls.fallback.Fallbacks;
 import io.callswitch.protocol.CallIds;
 import io.callswitch.protocol.Problem;
 import io.callswitch.protocol.ProblemException;
+import io.callswitch.protocol.proto.CallState;
 import io.callswitch.protocol.proto.Command;
 import io.callswitch.shard.owner.budget.Quotas;
 import io.callswitch.shard.owner.join.CallLocks;
@@ -31,6 +32,7 @@ final class CommandHandler {
     private final CallTimers timers;
     private final Quotas quotas;
     private final JoinCoordinator coordinator;
+    private final AddressResolver addresses;
 
     CommandHandler(
             SwitchContext node,
@@ -49,6 +51,7 @@ final class CommandHandler {
         this.releaseWaits = releaseWaits;
         this.quotas = quotas;
         this.coordinator = coordinator;
+        this.addresses = new AddressResolver(proposer);
     }
 
     void handleCreation(RequestTask task) {
@@ -79,6 +82,10 @@ final class CommandHandler {
     }
 
     void handleCommand(RequestTask task) {
+        Command command = task.getRequest().getCommand();
+        if (command.getFollowSuccessors() && !addresses.resolveAddress(task)) {
+            return;
+        }
         WireCall call = proposer.resolveTarget(task.getRequest());
         if (call == null) {
             proposer.reportMissingCall(task);
@@ -92,10 +99,7 @@ final class CommandHandler {
                 || timers.fireBeforeCommand(call, task)) {
             return;
         }
-        Command command = task.getRequest().getCommand();
-        boolean closesCall = Commands.isJoin(command)
-                || command.getType() == Command.Type.BLIND_TRANSFER
-                || command.getType() == Command.Type.LEAVE_CONFERENCE;
+        boolean closesCall = Commands.isJoin(command) || Commands.isSplit(command);
         Problem refusal =
                 command.getType() == Command.Type.HANGUP ? null : quotas.checkCommand(task.getRequest(), closesCall);
         if (refusal != null) {
@@ -103,6 +107,9 @@ final class CommandHandler {
             return;
         }
         try {
+            if (!command.getFollowedLegId().isEmpty() && call.getStatus() != CallState.Status.ENDED) {
+                Calls.requireLeg(call, command.getFollowedLegId());
+            }
             Problem rejection = checkTrunkNames(call.getTenant(), command);
             if (rejection != null && Failures.isRefusal(rejection)) {
                 task.onRefused(rejection);

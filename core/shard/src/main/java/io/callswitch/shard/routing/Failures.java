@@ -22,6 +22,14 @@ public final class Failures {
                 ErrorCode.CALL_NOT_FOUND, truncateDetail("No call or conference has the id " + targetId + "."));
     }
 
+    public static Problem createExpired(String targetId) {
+        return new Problem(ErrorCode.REQUEST_EXPIRED, targetId + " is closed, and its outcomes are no longer stored.");
+    }
+
+    public static Problem createLegNotFound(String legId) {
+        return new Problem(ErrorCode.CALL_NOT_FOUND, truncateDetail("No leg has the id " + legId + "."));
+    }
+
     /** Returns an encoded {@link Failure}. */
     public static ByteString encodeProblem(Problem problem) {
         var output = new WireWriter(USUAL_BYTES);

@@ -21,7 +21,7 @@ public sealed interface Reply {
     record Read(CallRead read) implements Reply {}
 
     /**
-     * The attempt had no effect, because the signal's leg moved to the call {@code callId} of another shard, or because that call stores the command's outcome.
+     * The attempt had no effect, because the signal's leg moved to the call {@code callId} of another shard, because the command follows its call or leg there, or because that call stores the command's outcome.
      *
      * @param appliedVersion the version of a posted signal's {@code sequence}, which only the addressed call can derive, or 0
      */

@@ -184,7 +184,7 @@ public final class RequestRouter {
                 // A repeat would only lengthen that queue.
                 pending.resendAtMicros = scheduler.getMonotonicMicros() + settings.unknownTimeoutMicros() / 2;
             }
-            case Reply.Forward forward -> forwardSignal(route, pending, forward);
+            case Reply.Forward forward -> forwardRequest(route, pending, forward);
         }
     }
 
@@ -233,7 +233,7 @@ public final class RequestRouter {
         }
     }
 
-    private void forwardSignal(Route route, PendingRequest pending, Reply.Forward forward) {
+    private void forwardRequest(Route route, PendingRequest pending, Reply.Forward forward) {
         route.requests.remove(pending.number);
         pending.uncertainAttemptCount--;
         pending.nodeId = null;

@@ -53,11 +53,21 @@ public final class ShardRequest {
                 Tenants.selectCreationTenant(Tenants.getTenant(application)));
     }
 
-    public static ShardRequest ofCommand(String application, String targetId, Command command) {
+    /** A command that follows a leg starts at the call that created it, whatever {@code addressedId} is. */
+    public static ShardRequest ofCommand(String application, String addressedId, Command command) {
+        String legId = command.getFollowedLegId();
+        String targetId = legId.isEmpty() ? addressedId : CallIds.parseCreatingCallId(legId);
+        boolean followsCall = command.getFollowSuccessors() && legId.isEmpty();
         return new ShardRequest(
                 CallIds.parseShard(targetId),
                 targetId,
-                addKeys(application, command),
+                addKeys(
+                        application,
+                        followsCall
+                                ? command.toBuilder()
+                                        .setFollowedCallId(addressedId)
+                                        .build()
+                                : command),
                 null,
                 "",
                 Tenants.getTenant(application));
@@ -95,7 +105,7 @@ public final class ShardRequest {
                 : this;
     }
 
-    ShardRequest withTarget(Reply.Forward forward) {
+    public ShardRequest withTarget(Reply.Forward forward) {
         Signal forwarded = signal == null || forward.appliedVersion() == 0
                 ? signal
                 : signal.toBuilder().setAppliedVersion(forward.appliedVersion()).build();
@@ -184,7 +194,9 @@ public final class ShardRequest {
         WireWriter arguments = CommandCodec.encodeArguments(command);
         return new KeyedCommand(
                 command,
-                digest.getLong(0),
+                // The call ids that resolve to one call share their stored outcomes, but not their request ids. The
+                // hash of no id is 0.
+                digest.getLong(0) ^ RequestIds.hashName(command.getFollowedCallId()),
                 Commands.computeFingerprint(command, arguments),
                 RequestIds.computeApplicationKey(application),
                 arguments.getSizeBytes(),

@@ -9,6 +9,7 @@ import io.callswitch.protocol.wire.WireWriter;
 import io.callswitch.shard.proto.StoredCall;
 import io.callswitch.shard.routing.ShardRequest;
 import it.unimi.dsi.fastutil.bytes.ByteArrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One call with its request ids. The state stays encoded and is patched in place, so an event leaves no long-lived
@@ -35,6 +36,10 @@ public final class CallRecord extends ResizableBytes {
     private OutcomeLog outcomes = OutcomeLog.EMPTY;
     private OutcomeLog importedOutcomes;
     private Inheritance inheritance;
+
+    /** Null until a command follows the call or one of its legs. */
+    private @Nullable AddressOutcomes addresses;
+
     private long attribution;
 
     /** Creates an active call whose state is empty until its first change. */
@@ -69,6 +74,7 @@ public final class CallRecord extends ResizableBytes {
         call.directiveClockMicros = clockMicros;
         call.deadlineMicros = deadlineMicros == 0 ? WireCall.NO_DEADLINE : deadlineMicros;
         call.attribution = stored.readFixed64(StoredCall.ATTRIBUTION_FIELD_NUMBER);
+        call.addresses = AddressOutcomes.decodeAddresses(stored.readBytes(StoredCall.ADDRESSES_FIELD_NUMBER));
         ShardFormat.requireEnd("StoredCall", stored);
         return call;
     }
@@ -165,7 +171,8 @@ public final class CallRecord extends ResizableBytes {
                         : MAX_STORED_HEADER_BYTES + getSizeBytes())
                 + outcomes.estimateMemoryBytes()
                 + importedOutcomes.estimateMemoryBytes()
-                + inheritance.getSizeBytes();
+                + inheritance.getSizeBytes()
+                + (addresses == null ? 0 : addresses.estimateMemoryBytes());
     }
 
     boolean isActive() {
@@ -173,7 +180,32 @@ public final class CallRecord extends ResizableBytes {
     }
 
     int getOutcomeBytes() {
-        return outcomes.getSizeBytes() + importedOutcomes.getSizeBytes();
+        return outcomes.getSizeBytes() + importedOutcomes.getSizeBytes() + getAddressBytes();
+    }
+
+    public int getAddressBytes() {
+        return addresses == null ? 0 : addresses.getSizeBytes();
+    }
+
+    /** Returns the outcomes of the commands with {@code addressKey}, if there are any. */
+    public @Nullable ExpiringOutcomes findAddressScope(long addressKey) {
+        return addresses == null ? null : addresses.findScope(addressKey);
+    }
+
+    @Nullable
+    AddressOutcomes getAddresses() {
+        return addresses;
+    }
+
+    void setAddresses(@Nullable AddressOutcomes newAddresses) {
+        addresses = newAddresses;
+    }
+
+    void addAddressOutcome(long addressKey, Outcome outcome, ShardClock clock) {
+        if (addresses == null) {
+            addresses = new AddressOutcomes();
+        }
+        addresses.addOutcome(addressKey, outcome, clock);
     }
 
     void addOutcome(Outcome outcome) {
@@ -226,6 +258,7 @@ public final class CallRecord extends ResizableBytes {
                 new CallOrigin(firstParent, secondParent, importedOutcomes.copyLog(), inheritance));
         copy.attribution = attribution;
         copy.outcomes = outcomes.copyLog();
+        copy.addresses = addresses == null ? null : addresses.copyAllScopes();
         copy.closedAtMicros = closedAtMicros;
         copy.deadlineMicros = deadlineMicros;
         return copy;
@@ -252,6 +285,9 @@ public final class CallRecord extends ResizableBytes {
             stored.endContent(start);
         }
         stored.writeFixed64(StoredCall.ATTRIBUTION_FIELD_NUMBER, attribution);
+        if (withOutcomes && addresses != null && addresses.getSizeBytes() > 0) {
+            stored.writeContent(StoredCall.ADDRESSES_FIELD_NUMBER, addresses.encodeAddresses());
+        }
         return stored.toByteString();
     }
 }

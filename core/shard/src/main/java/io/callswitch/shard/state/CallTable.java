@@ -21,6 +21,7 @@ public final class CallTable {
     private final Long2ObjectLinkedOpenHashMap<Conference> conferences = new Long2ObjectLinkedOpenHashMap<>();
     private final MemoryUsage memoryUsage = new MemoryUsage();
     private final MemoryUsage liveCallUsage = new MemoryUsage();
+    private final AddressTransfers addressTransfers = new AddressTransfers();
     private long callNumberBase;
     private long lastCallNumber;
     private long outcomeBytes;
@@ -47,6 +48,14 @@ public final class CallTable {
         }
         Conference conference = conferences.get(number);
         return conference == null ? 0 : conference.getCallNumber();
+    }
+
+    boolean containsCall(long number) {
+        return isActive(number) || closedCalls.containsCall(number);
+    }
+
+    AddressTransfers getAddressTransfers() {
+        return addressTransfers;
     }
 
     public boolean isActive(long number) {
@@ -126,6 +135,7 @@ public final class CallTable {
             callNumberBase = call.getNumber() - 1;
         }
         lastCallNumber = call.getNumber();
+        addressTransfers.giveToTarget(call);
         activeCalls.put(call.getNumber(), call);
         countCall(call, 1);
     }
@@ -152,6 +162,7 @@ public final class CallTable {
 
     void closeCall(CallRecord call, long clockMicros) {
         countCall(call, -1);
+        addressTransfers.takeFromSource(call);
         call.closeCall(clockMicros);
         countCall(call, 1);
         activeCalls.remove(call.getNumber());
@@ -159,8 +170,11 @@ public final class CallTable {
     }
 
     /** Stores an outcome, unless its call expired between the command's validation and this entry. */
-    void addOutcome(long callNumber, long conferenceNumber, int applicationKey, Outcome outcome) {
-        CallRecord call = findCall(callNumber);
+    void addOutcome(NewOutcome saved, ShardClock clock) {
+        long conferenceNumber = saved.conferenceNumber();
+        int applicationKey = saved.applicationKey();
+        Outcome outcome = saved.toOutcome(clock.getClockMicros());
+        CallRecord call = findCall(saved.callNumber());
         if (call == null) {
             return;
         }
@@ -170,7 +184,9 @@ public final class CallTable {
         }
         int previousBytes = call.getOutcomeBytes();
         countCall(call, -1);
-        if (conferenceNumber == 0) {
+        if (saved.addressKey() != AddressOutcomes.NO_KEY) {
+            call.addAddressOutcome(saved.addressKey(), outcome, clock);
+        } else if (conferenceNumber == 0) {
             call.addOutcome(outcome);
         } else {
             Conference conference = conferences.get(conferenceNumber);
@@ -182,7 +198,7 @@ public final class CallTable {
                 call.addImportedOutcome(outcome);
             }
         }
-        call.attributeBytes(applicationKey, call.getOutcomeBytes() - previousBytes);
+        call.attributeBytes(applicationKey, Math.max(0, call.getOutcomeBytes() - previousBytes));
         countCall(call, 1);
         if (!call.isActive()) {
             closedCalls.replaceCall(call);
@@ -193,7 +209,7 @@ public final class CallTable {
         Conference conference = conferences.get(conferenceNumber);
         if (conference != null) {
             countConference(conference, -1);
-            conference.expireOutcomes(clock, keepsKeys);
+            conference.getScope().expireOutcomes(clock, keepsKeys);
             countConference(conference, 1);
         }
     }
@@ -269,6 +285,7 @@ public final class CallTable {
 
     private void countConference(Conference conference, long sign) {
         outcomeBytes += sign * conference.getOutcomes().getSizeBytes();
-        memoryUsage.addBytes(conference.getApplicationKey(), sign * conference.estimateMemoryBytes());
+        memoryUsage.addBytes(
+                conference.getApplicationKey(), sign * conference.getScope().estimateMemoryBytes());
     }
 }

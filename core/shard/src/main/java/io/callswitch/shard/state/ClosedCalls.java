@@ -46,6 +46,10 @@ final class ClosedCalls {
         return unpacked != null ? unpacked : CallRecord.restoreRecord(readRecord(position), 0);
     }
 
+    boolean containsCall(long number) {
+        return positions.containsKey(number);
+    }
+
     void forEachCall(Consumer<CallRecord> consumer) {
         positions.keySet().forEach(number -> consumer.accept(Objects.requireNonNull(findCall(number))));
     }

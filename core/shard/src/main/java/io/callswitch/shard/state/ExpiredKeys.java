@@ -8,8 +8,8 @@ import java.nio.LongBuffer;
 import java.util.Arrays;
 
 /**
- * The keys of a conference's expired request ids that are no UUIDv7, and so have no time that {@link DroppedIds} could cover. It is
- * immutable, so a snapshot shares it. A full set omits keys, and its conference must then refuse every unknown id of that kind.
+ * The keys of a scope's expired request ids that are no UUIDv7, and so have no time that {@link DroppedIds} could cover. It is
+ * immutable, so a snapshot shares it. A full set omits keys, and its scope must then refuse every unknown id of that kind.
  *
  * @param encoded the keys in ascending order, big-endian
  */
@@ -36,6 +36,12 @@ record ExpiredKeys(ByteString encoded) {
             }
         }
         return keys.get(lowIndex) == key;
+    }
+
+    LongList listKeys() {
+        long[] keys = new long[encoded.size() / Long.BYTES];
+        encoded.asReadOnlyByteBuffer().asLongBuffer().get(keys);
+        return LongList.of(keys);
     }
 
     ExpiredKeys withKeys(LongList addedKeys) {

@@ -78,7 +78,8 @@ public final class InheritedOutcomes {
                         collectLatest(source, droppedIds),
                         droppedIds,
                         AncestorIds.mergeAll(listAbsorbedAncestorIds(source, true), clock))
-                .encodeInheritance();
+                .encodeInheritance()
+                .concat(AddressTransfers.exportAddresses(source));
     }
 
     /**

@@ -31,7 +31,10 @@ public final class LegLocations {
     }
 
     public @Nullable String findCallId(String legId) {
-        long callKey = callKeysByLegKey.get(toLegKey(legId));
+        return formatCallKey(callKeysByLegKey.get(toLegKey(legId)));
+    }
+
+    static @Nullable String formatCallKey(long callKey) {
         return callKey == 0 ? null : CallIds.formatCallId(getShard(callKey), getCallNumber(callKey));
     }
 
@@ -98,7 +101,7 @@ public final class LegLocations {
         callKeysByLegKey = PackedMap.decodeMap(snapshot.getLegLocations()).unpackMap();
     }
 
-    private static long toCallKey(String id) {
+    static long toCallKey(String id) {
         return ((long) CallIds.parseShard(id) << NUMBER_BITS) | CallIds.parseCallNumber(id);
     }
 

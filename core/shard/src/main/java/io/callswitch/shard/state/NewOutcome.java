@@ -12,6 +12,7 @@ import io.callswitch.shard.routing.RequestIds;
  * @param idTimeMicros the result of {@link RequestIds#parseTimeMicros}
  * @param body the result or rejection, or empty for a creation
  * @param keepsExpiredKeys whether a command to a conference was saved in format 4
+ * @param addressKey the result of {@link AddressOutcomes#computeKey}
  */
 public record NewOutcome(
         Kind kind,
@@ -22,7 +23,8 @@ public record NewOutcome(
         long idTimeMicros,
         ByteString body,
         int applicationKey,
-        boolean keepsExpiredKeys) {
+        boolean keepsExpiredKeys,
+        long addressKey) {
     /** The scope of the request ids that create calls. */
     public static final long CREATION_SCOPE = 0;
 
@@ -47,6 +49,7 @@ public record NewOutcome(
         int applicationKey = (int) input.readVarint(SavedOutcome.APPLICATION_KEY_FIELD_NUMBER);
         long idTimeMillis = input.readVarint(SavedOutcome.COMMAND_ID_TIME_MILLIS_FIELD_NUMBER);
         boolean keepsExpiredKeys = input.readVarint(SavedOutcome.KEEPS_EXPIRED_KEYS_FIELD_NUMBER) != 0;
+        long addressKey = input.readFixed64(SavedOutcome.ADDRESS_KEY_FIELD_NUMBER);
         ShardFormat.requireEnd("SavedOutcome", input);
         if (kind != Kind.CREATION) {
             idTimeMicros = idTimeMillis == 0 ? RequestIds.NO_TIME : idTimeMillis * 1000;
@@ -60,7 +63,8 @@ public record NewOutcome(
                 idTimeMicros,
                 body,
                 applicationKey,
-                keepsExpiredKeys);
+                keepsExpiredKeys,
+                addressKey);
     }
 
     void writeOutcome(WireWriter output) {
@@ -77,6 +81,7 @@ public record NewOutcome(
         output.writeVarint(SavedOutcome.APPLICATION_KEY_FIELD_NUMBER, Integer.toUnsignedLong(applicationKey));
         output.writeVarint(SavedOutcome.COMMAND_ID_TIME_MILLIS_FIELD_NUMBER, getCommandIdTimeMillis());
         output.writeVarint(SavedOutcome.KEEPS_EXPIRED_KEYS_FIELD_NUMBER, keepsExpiredKeys ? 1 : 0);
+        output.writeFixed64(SavedOutcome.ADDRESS_KEY_FIELD_NUMBER, addressKey);
     }
 
     /** Returns the stored form of a success or rejection that is applied at {@code clockMicros}. */

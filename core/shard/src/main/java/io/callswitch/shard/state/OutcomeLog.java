@@ -149,6 +149,12 @@ public final class OutcomeLog {
         return listOutcomesFrom(latest.startOffset, callIdField);
     }
 
+    void forEachOutcome(Consumer<Outcome> consumer) {
+        for (int offset = 0; offset < size; offset = getNextOffset(offset)) {
+            consumer.accept(readOutcome(offset));
+        }
+    }
+
     Outcome getOldestOutcome() {
         return readOutcome(0);
     }

@@ -34,6 +34,7 @@ public final class ShardState {
     private final LegLocations legLocations = new LegLocations();
     private final InheritedOutcomes inheritedOutcomes;
     private final CreationTable creations;
+    private final SuccessorTable successors;
     private final Long2ObjectMap<Lock> locks = new Long2ObjectLinkedOpenHashMap<>();
     private final Map<TransactionId, Decision> decisions = new LinkedHashMap<>();
     private final PendingReleases releases = new PendingReleases(calls);
@@ -49,6 +50,7 @@ public final class ShardState {
         this.shard = shard;
         this.clock = new ShardClock(retention);
         this.inheritedOutcomes = new InheritedOutcomes(shard, calls, clock);
+        this.successors = new SuccessorTable(shard, calls);
         this.creations = new CreationTable(clock, generations, calls.getMemoryUsage());
     }
 
@@ -61,6 +63,7 @@ public final class ShardState {
         state.generations.restoreSnapshot(snapshot);
         state.calls.restoreSnapshot(snapshot);
         state.legLocations.restoreSnapshot(snapshot);
+        state.successors.restoreSnapshot(snapshot);
         state.creations.restoreSnapshot(snapshot);
         snapshot.getLocksList().stream()
                 .map(encoded -> Lock.readLock(WireReader.wrapContent(encoded)))
@@ -90,7 +93,11 @@ public final class ShardState {
                 .addAllTrunkProgress(trunkProgress.listRecords())
                 .addAllEstimates(estimates.listEstimates())
                 .build();
-        var parts = List.of(calls.captureSnapshot(), legLocations.captureSnapshot(), creations.captureSnapshot());
+        var parts = List.of(
+                calls.captureSnapshot(),
+                legLocations.captureSnapshot(),
+                creations.captureSnapshot(),
+                successors.captureSnapshot());
         return () -> {
             ShardSnapshot.Builder snapshot = header.toBuilder();
             parts.forEach(part -> part.accept(snapshot));
@@ -131,6 +138,10 @@ public final class ShardState {
 
     public LegLocations getLegLocations() {
         return legLocations;
+    }
+
+    public SuccessorTable getSuccessors() {
+        return successors;
     }
 
     public InheritedOutcomes getInheritedOutcomes() {
@@ -246,6 +257,7 @@ public final class ShardState {
             cleanup.getExpiredLegsList().forEach(legLocations::removeLeg);
             cleanup.getTrunkProgressList().forEach(trunkProgress::putRecord);
             cleanup.getFinishedEstimateKeysList().forEach(estimates::removeEstimate);
+            successors.applyCleanup(cleanup);
         }
     }
 
@@ -294,11 +306,7 @@ public final class ShardState {
                     new CreationTable.Creation(outcome.fingerprint(), outcome.callNumber()));
             return;
         }
-        calls.addOutcome(
-                outcome.callNumber(),
-                outcome.conferenceNumber(),
-                outcome.applicationKey(),
-                outcome.toOutcome(getClockMicros()));
+        calls.addOutcome(outcome, clock);
         // An entry of release 0.1.0, which has no application key, expires none.
         if (outcome.conferenceNumber() != 0 && outcome.applicationKey() != 0) {
             calls.expireConferenceOutcomes(outcome.conferenceNumber(), clock, outcome.keepsExpiredKeys());
@@ -307,6 +315,10 @@ public final class ShardState {
 
     private void applyCallChanges(WireEntry entry, int applicationKey) {
         CallOrigin origin = createOrigin(entry, applicationKey);
+        if (entry.getJoinStep() instanceof JoinStep.Decide decide) {
+            calls.getAddressTransfers()
+                    .importAddresses(CallIds.parseCallNumber(decide.decision().successorId()), decide.inheritance());
+        }
         for (int index = 0; index < entry.getChangeCount(); index++) {
             WireChange change = entry.getChange(index);
             if (change.created()) {
@@ -315,6 +327,7 @@ public final class ShardState {
                 changeCall(change, applicationKey);
             }
         }
+        calls.getAddressTransfers().finishEntry();
     }
 
     /** Returns what the calls that {@code entry} creates receive from their sources, which precede them. */
@@ -393,6 +406,7 @@ public final class ShardState {
         }
         long oldestCallMicros = calls.expireCalls(cutoffMicros, clock::getRetentionStartMicros, call -> {
             legLocations.removeEndedLegs(call);
+            successors.addExpiredCall(call);
             generations.removeCall(call.getNumber());
         });
         oldestRecordMicros =

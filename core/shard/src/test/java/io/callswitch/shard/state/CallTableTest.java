@@ -7,6 +7,7 @@ import io.callswitch.protocol.CallIds;
 import io.callswitch.protocol.proto.CallState;
 import io.callswitch.protocol.wire.WireReader;
 import io.callswitch.runtime.Messages;
+import io.callswitch.shard.ShardSettings;
 import io.callswitch.shard.proto.CallChange;
 import io.callswitch.shard.proto.ShardSnapshot;
 import java.util.ArrayList;
@@ -83,7 +84,19 @@ class CallTableTest {
     }
 
     private void addOutcome(long number, long key) {
-        table.addOutcome(number, 0, 4, new Outcome(key, 0, 0, /* rejected= */ false, ByteString.EMPTY, 0, 0));
+        table.addOutcome(
+                new NewOutcome(
+                        NewOutcome.Kind.SUCCESS,
+                        key,
+                        0,
+                        number,
+                        0,
+                        0,
+                        ByteString.EMPTY,
+                        4,
+                        /* keepsExpiredKeys= */ false,
+                        AddressOutcomes.NO_KEY),
+                new ShardClock(ShardSettings.createDefault().retention()));
     }
 
     private long expireCalls(long cutoffMicros) {

@@ -127,7 +127,8 @@ class EntryFuzzTest implements CallContext {
                     0,
                     transition.result().toByteString(),
                     4,
-                    true);
+                    true,
+                    entries.size());
             new WireEntry(
                             getNowMicros(),
                             transition,

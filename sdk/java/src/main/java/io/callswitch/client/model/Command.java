@@ -149,6 +149,16 @@ public final class Command {
         return ofType("leave_conference").withLegId(legId);
     }
 
+    /** Moves a leg to a call of its own, and releases nobody. */
+    public static Command park(String legId) {
+        return ofType("park").withLegId(legId);
+    }
+
+    /** Sets whether the leg stays when the other legs have left its call. */
+    public static Command updateLeg(String legId, boolean keepAlone) {
+        return ofType("update_leg").withLegId(legId).with("keep_alone", keepAlone);
+    }
+
     public static Command setRole(String legId, Role role) {
         return ofType("set_role").withLegId(legId).withRole(role);
     }
@@ -161,6 +171,11 @@ public final class Command {
     /** Sets the request id. Without one, each send generates a new one. */
     public Command withRequestId(String requestId) {
         return with("request_id", requestId);
+    }
+
+    /** Runs the command in the current call of its leg, or else in the newest successor of the addressed call. */
+    public Command withFollowSuccessors() {
+        return with("follow_successors", true);
     }
 
     public Command withLegId(String legId) {

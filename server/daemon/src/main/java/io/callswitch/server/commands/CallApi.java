@@ -54,15 +54,17 @@ record CallApi(
         return () -> core.executeInline(() -> requests.submitCommand(request, renderer));
     }
 
+    /** One of {@code callId} and {@code legId} is the address, and the other is empty. */
     Runnable prepareCommand(
             Principal principal,
             String callId,
+            String legId,
             RequestObject body,
             @Nullable String idempotencyKey,
             Consumer<Result<Supplier<byte[]>>> reply) {
         principal.requireCommandAccess();
         long startMicros = getMonotonicMicros();
-        Command command = CommandJson.parseCommand(body, idempotencyKey, principal.toCommandSender());
+        Command command = CommandJson.parseCommand(body, idempotencyKey, principal.toCommandSender(), legId);
         principal.requireCommandType(command.getType());
         Consumer<Result<CommandResult>> renderer = createTimedRenderer(command, startMicros, reply);
         ShardRequest request = ShardRequest.ofCommand(principal.application(), callId, command);

@@ -32,7 +32,14 @@ public final class CommandRoutes {
 
     public void register(Router router) {
         router.addAuthenticatedRoute(HttpMethod.POST, "/v1/calls", this::createCall);
-        router.addAuthenticatedRoute(HttpMethod.POST, "/v1/calls/{call_id}/commands", this::sendCommand);
+        router.addAuthenticatedRoute(
+                HttpMethod.POST,
+                "/v1/calls/{call_id}/commands",
+                exchange -> sendCommand(exchange, exchange.getPathParameter(CALL_ID), /* legId= */ ""));
+        router.addAuthenticatedRoute(
+                HttpMethod.POST,
+                "/v1/legs/{leg_id}/commands",
+                exchange -> sendCommand(exchange, /* callId= */ "", exchange.getPathParameter("leg_id")));
         router.addAuthenticatedRoute(HttpMethod.POST, "/v1/calls/{call_id}/signals", this::sendSignal);
         router.addAuthenticatedRoute(HttpMethod.GET, "/v1/calls/{call_id}", this::readCall);
         router.addAuthenticatedRoute(HttpMethod.GET, "/v1/commands", this::openCommandSocket);
@@ -47,10 +54,11 @@ public final class CommandRoutes {
                 .run();
     }
 
-    private void sendCommand(Exchange exchange) {
+    private void sendCommand(Exchange exchange, String callId, String legId) {
         api.prepareCommand(
                         exchange.getPrincipal(),
-                        exchange.getPathParameter(CALL_ID),
+                        callId,
+                        legId,
                         readAction(exchange),
                         IdempotencyKey.parseHeader(exchange.getHeader(IdempotencyKey.HEADER_NAME)),
                         createResponder(exchange))

@@ -226,16 +226,38 @@ final class CommandSocket implements StreamListener {
                 throw new ProblemException(
                         ErrorCode.INVALID_REQUEST, "A message needs exactly one of command and signal.");
             }
+            if (message.hasValue("leg_id")) {
+                return prepareLegCommand(message);
+            }
             if (callId.isString()) {
                 return isSignal
                         ? api.prepareSignal(principal, callId.stringValue(), message.requireBody("signal"), this)
                         : api.prepareCommand(
-                                principal, callId.stringValue(), message.requireBody("command"), null, this);
+                                principal,
+                                callId.stringValue(),
+                                /* legId= */ "",
+                                message.requireBody("command"),
+                                null,
+                                this);
             }
             if (isSignal || message.hasValue("call_id")) {
                 throw new ProblemException(ErrorCode.INVALID_REQUEST, "call_id must be a string.");
             }
             return api.prepareCreation(principal, message.requireBody("command"), null, this);
+        }
+
+        private Runnable prepareLegCommand(RequestObject message) {
+            JsonNode legId = message.getValue("leg_id");
+            if (!legId.isString()
+                    || legId.stringValue().isEmpty()
+                    || message.hasValue("call_id")
+                    || message.hasValue("signal")) {
+                throw new ProblemException(
+                        ErrorCode.INVALID_REQUEST,
+                        "leg_id must be a leg's id, in a message with a command and no call_id.");
+            }
+            return api.prepareCommand(
+                    principal, /* callId= */ "", legId.stringValue(), message.requireBody("command"), null, this);
         }
 
         private void addReply(Result<Supplier<byte[]>> result) {

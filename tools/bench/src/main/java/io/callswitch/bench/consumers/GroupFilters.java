@@ -21,6 +21,7 @@ final class GroupFilters {
             EventType.UNKNOWN,
             EventType.BILL_CORRECTED,
             EventType.LEG_MEDIA_CHANGED,
+            EventType.LEG_UPDATED,
             EventType.FALLBACK_SET,
             EventType.FALLBACK_STARTED,
             EventType.FALLBACK_SKIPPED);

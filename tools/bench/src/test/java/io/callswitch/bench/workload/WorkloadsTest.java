@@ -46,11 +46,12 @@ class WorkloadsTest {
                 .flatMap(List::stream)
                 .toList();
 
-        // The workload also runs on release 0.3.0, which has no set_fallback.
+        // The workload also runs on release 0.3.0, which lacks these three.
         assertThat(steps)
                 .extracting(Step::command)
                 .containsAll(listApiNames(Command.Type.values()).stream()
-                        .filter(name -> !name.equals("set_fallback"))
+                        .filter(name ->
+                                !List.of("set_fallback", "park", "update_leg").contains(name))
                         .toList());
         assertThat(steps).extracting(Step::signal).containsAll(EnumNames.SIGNAL_TYPES.getNames());
     }

@@ -10,6 +10,7 @@ import io.callswitch.client.model.CommandResult;
 import io.callswitch.client.model.Json;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import picocli.CommandLine;
 import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Mixin;
@@ -25,6 +26,7 @@ import tools.jackson.databind.JsonNode;
         footer = {
             "  callswitch call originate to=2041 agent_id=a17 attributes:='{\"tier\":2}'",
             "  callswitch call blind_transfer c12-3f leg_id=c12-3f-1 to=2050",
+            "  callswitch call hold c12-3f-1",
             "  callswitch call get c12-3f",
             "  callswitch call hangup c12-3f",
         })
@@ -36,7 +38,8 @@ public final class CallCommand implements Runnable {
             index = "1..*",
             paramLabel = "ARGUMENT",
             showDefaultValue = Visibility.NEVER,
-            description = "The call id, unless the command creates a call; then FIELD=STRING or FIELD:=JSON.")
+            description =
+                    "The id of the call or leg, unless the command creates a call; then FIELD=STRING or FIELD:=JSON.")
     private List<String> arguments = new ArrayList<>();
 
     @Mixin
@@ -52,12 +55,16 @@ public final class CallCommand implements Runnable {
                 case "originate", "incoming" ->
                     client.createCall(parseCommand(arguments)).thenApply(CommandResult::json);
                 case "get" -> client.getCall(getCallId()).thenApply(Call::json);
-                default ->
-                    client.sendCommand(getCallId(), parseCommand(arguments.subList(1, arguments.size())))
-                            .thenApply(CommandResult::json);
+                default -> sendCommand(client, getCallId()).thenApply(CommandResult::json);
             };
             output.printLine(response.join().toString());
         }
+    }
+
+    /** A leg id is a call id, a further dash and an ordinal. */
+    private CompletableFuture<CommandResult> sendCommand(CallswitchClient client, String id) {
+        Command command = parseCommand(arguments.subList(1, arguments.size()));
+        return id.matches("c\\d+-\\w+-\\d+") ? client.sendLegCommand(id, command) : client.sendCommand(id, command);
     }
 
     private String getCallId() {

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.callswitch.calls.Commands;
 import io.callswitch.calls.json.CommandJson;
+import io.callswitch.calls.json.CommandSender;
 import io.callswitch.calls.json.EnumNames;
 import io.callswitch.calls.json.RequestObject;
 import io.callswitch.checker.Checker;
@@ -66,7 +67,10 @@ public final class ApiClient {
                 (SimulatedMachine.WALL_ORIGIN_MICROS + cluster.getSimulation().getNowMicros()) / 1000;
         String requestId =
                 new UUID((timeMillis << Short.SIZE) | UUID_VERSION_BITS, Long.MIN_VALUE + ++commandCount).toString();
-        return creation ? CommandJson.parseCreation(body, requestId) : CommandJson.parseCommand(body, requestId);
+        var sender = new CommandSender(APPLICATION, /* agentId= */ "");
+        return creation
+                ? CommandJson.parseCreation(body, requestId, sender)
+                : CommandJson.parseCommand(body, requestId, sender, /* pathLegId= */ "");
     }
 
     /** Describes the submitted requests that have no final result. */
@@ -85,11 +89,11 @@ public final class ApiClient {
         String firstTargetId = firstTargetsByRequestId.computeIfAbsent(command.getRequestId(), _ -> targetId);
         boolean addressesFirstTarget = targetId.equals(firstTargetId);
         boolean stored = succeededRequestIds.contains(command.getRequestId());
-        long number = UUID.fromString(command.getRequestId()).getLeastSignificantBits() - Long.MIN_VALUE;
         submitRequest(
                 description,
                 () -> !Commands.isCreation(command)
-                        && commandCount - number >= INHERITED_OUTCOME_COUNT
+                        && !command.getFollowSuccessors()
+                        && commandCount - parseCommandNumber(command) >= INHERITED_OUTCOME_COUNT
                         && (!addressesFirstTarget || (CallIds.isConferenceId(targetId) && !stored)),
                 (node, onResult) -> sendCommandOnce(node, targetId, command, onResult),
                 callback.andThen(result -> {
@@ -99,9 +103,16 @@ public final class ApiClient {
                 }));
     }
 
+    private static long parseCommandNumber(Command command) {
+        return UUID.fromString(command.getRequestId()).getLeastSignificantBits() - Long.MIN_VALUE;
+    }
+
     public void sendCommandOnce(
             SimulatedNode entryNode, String targetId, Command command, Consumer<Result<CommandResult>> callback) {
         checker.recordCommand(command.getRequestId(), EnumNames.COMMAND_TYPES.getName(command.getType()));
+        if (command.getFollowSuccessors()) {
+            checker.recordAddress(command.getRequestId(), command.getFollowedLegId());
+        }
         ClientNetwork.Operation<CommandResult> operation = Commands.isCreation(command)
                 ? (node, onResult) -> node.getCallRequests().createCall(APPLICATION, command, onResult)
                 : (node, onResult) -> node.getCallRequests().sendCommand(APPLICATION, targetId, command, onResult);

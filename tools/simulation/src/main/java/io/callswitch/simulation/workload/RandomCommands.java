@@ -50,7 +50,8 @@ final class RandomCommands {
         String leg = formatField("leg_id", legId);
         Command.Type type = Objects.requireNonNull(EnumNames.COMMAND_TYPES.findConstant(typeName));
         String fields = switch (type) {
-            case ANSWER, HOLD, UNHOLD, MUTE, UNMUTE, STOP_GATHER, LEAVE_CONFERENCE -> leg;
+            case ANSWER, HOLD, UNHOLD, MUTE, UNMUTE, STOP_GATHER, LEAVE_CONFERENCE, PARK -> leg;
+            case UPDATE_LEG -> leg + ",'keep_alone':" + random.nextBoolean();
             case DIAL -> drawDestination();
             case HANGUP -> random.nextBoolean() ? leg : "";
             case PLAY -> formatField("text", "Hello") + includeSometimes(leg);

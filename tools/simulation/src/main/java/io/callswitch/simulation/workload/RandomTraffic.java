@@ -2,6 +2,7 @@ package io.callswitch.simulation.workload;
 
 import io.callswitch.calls.Calls;
 import io.callswitch.calls.Commands;
+import io.callswitch.protocol.CallIds;
 import io.callswitch.protocol.ErrorCode;
 import io.callswitch.protocol.Problem;
 import io.callswitch.protocol.Result;
@@ -18,6 +19,7 @@ import io.callswitch.simulation.client.ApiClient;
 import io.callswitch.simulation.client.SimulatedPhones;
 import io.callswitch.simulation.cluster.SimulatedCluster;
 import io.callswitch.simulation.cluster.SimulationSettings;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -46,6 +48,7 @@ public final class RandomTraffic {
     private final Set<String> closedCallIds = new HashSet<>();
     private final Map<String, Command> lastCommandsByCallId = new HashMap<>();
     private final Map<String, Long> signalCountsByManualLegId = new HashMap<>();
+    private final List<FollowingCommand> followingCommands = new ArrayList<>();
     private boolean stopped;
 
     public RandomTraffic(SimulatedCluster cluster, ApiClient client, SimulatedPhones phones) {
@@ -115,7 +118,31 @@ public final class RandomTraffic {
     }
 
     private void sendCommand(String type, CallState call, CallState other) {
-        submitCommand(commands.drawTargetId(call), commands.drawCommand(type, call, other));
+        String json = commands.drawCommand(type, call, other);
+        if (random.nextInt(4) == 0) {
+            sendFollowingCommand(call, client.parseCommand(json));
+        } else {
+            submitCommand(commands.drawTargetId(call), json);
+        }
+    }
+
+    /** Addresses a leg of {@code call}, or the call that created that leg, which may have expired. Half of the request ids are no UUIDv7. */
+    private void sendFollowingCommand(CallState call, Command command) {
+        String legId = cluster.pickRandom(call.getLegsList()).getLegId();
+        String targetId = random.nextBoolean() ? call.getCallId() : CallIds.parseCreatingCallId(legId);
+        String defaultLegId = command.getType() != Command.Type.HANGUP && random.nextBoolean() ? legId : "";
+        Command following = command.toBuilder()
+                .setRequestId((random.nextBoolean() ? "" : "untimed-") + command.getRequestId())
+                .setFollowSuccessors(true)
+                .setFollowedLegId(command.getLegId().isEmpty() ? defaultLegId : command.getLegId())
+                .build();
+        client.submitCommand(targetId, following, result -> observeResult(targetId, following, result));
+        followingCommands.add(new FollowingCommand(targetId, following));
+        FollowingCommand earlier = cluster.pickRandom(followingCommands);
+        scheduleRepeat(earlier.targetId(), earlier.command());
+        if (random.nextInt(4) == 0) {
+            scheduleRepeat(targetId, following);
+        }
     }
 
     private void submitCommand(String targetId, String json) {
@@ -171,14 +198,15 @@ public final class RandomTraffic {
     private void observeResult(String targetId, Command command, Result<CommandResult> result) {
         switch (result) {
             case Result.Success<CommandResult>(CommandResult value) -> {
-                // A creation's request id has another scope, and so does not pass to successors.
-                if (!Commands.isCreation(command)) {
+                // The request id of a creation or a following command has another scope than those of successors.
+                if (!Commands.isCreation(command) && !command.getFollowSuccessors()) {
                     lastCommandsByCallId.put(value.getCallId(), command);
                 }
                 readIfUnknown(value.getCallId());
             }
             case Result.Failure<CommandResult>(Problem problem) -> {
-                if (problem.code() == ErrorCode.INVALID_STATE || problem.code() == ErrorCode.CALL_ENDED) {
+                if (!command.getFollowSuccessors()
+                        && (problem.code() == ErrorCode.INVALID_STATE || problem.code() == ErrorCode.CALL_ENDED)) {
                     lastCommandsByCallId.put(targetId, command);
                 }
                 problem.successors().forEach(this::readIfUnknown);
@@ -223,4 +251,6 @@ public final class RandomTraffic {
         activeCalls.remove(callId);
         closedCallIds.add(callId);
     }
+
+    private record FollowingCommand(String targetId, Command command) {}
 }

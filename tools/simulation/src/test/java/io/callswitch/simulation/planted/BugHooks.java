@@ -66,6 +66,18 @@ public final class BugHooks {
                 : message;
     }
 
+    public static ByteString dropAddresses(ByteString exported) {
+        return isActive(PlantedBug.LEAVE_FOLLOWING_OUTCOMES_IN_OTHER_SHARD) ? ByteString.EMPTY : exported;
+    }
+
+    public static String ignoreSuccessor(String successorId) {
+        return isActive(PlantedBug.STOP_FOLLOWING_AT_FIRST_CALL) ? null : successorId;
+    }
+
+    public static boolean ignoreKeepAlone(boolean keptAlone) {
+        return keptAlone && !isActive(PlantedBug.RELEASE_LEG_WITH_KEEP_ALONE);
+    }
+
     public static SignalResult ignoreFence(SignalResult result) {
         return result instanceof SignalResult.Fenced && isActive(PlantedBug.ACCEPT_SIGNAL_OF_FENCED_INSTANCE)
                 ? null

@@ -85,6 +85,18 @@ public enum PlantedBug {
             "OUTCOME_CHANGED|DUPLICATE_RESULT",
             List.of(CRASH),
             Site.beforeCall("shard.owner.DeferredEntries", "appendWithoutEvents", "dropOutcome")),
+    LEAVE_FOLLOWING_OUTCOMES_IN_OTHER_SHARD(
+            "OUTCOME_CHANGED|DUPLICATE_RESULT",
+            List.of(CRASH_DURING_JOIN),
+            Site.afterCall("shard.state.InheritedOutcomes", "exportAddresses", "dropAddresses")),
+    STOP_FOLLOWING_AT_FIRST_CALL(
+            "ADDRESS_MISMATCH",
+            List.of(CRASH),
+            Site.afterCall("shard.owner.AddressResolver", "followCall", "ignoreSuccessor")),
+    RELEASE_LEG_WITH_KEEP_ALONE(
+            "KEPT_LEG_RELEASED",
+            List.of(CRASH),
+            Site.afterCall("calls.hangup.Releases", "isKeptAlone", "ignoreKeepAlone")),
     ACCEPT_SIGNAL_OF_FENCED_INSTANCE(
             "confirmed twice|SIGNAL_",
             List.of(TRUNK_CUT, TRUNK_PAUSE),

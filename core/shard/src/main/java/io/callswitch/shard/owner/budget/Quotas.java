@@ -1,5 +1,6 @@
 package io.callswitch.shard.owner.budget;
 
+import io.callswitch.calls.WireCall;
 import io.callswitch.protocol.ErrorCode;
 import io.callswitch.protocol.InstanceKey;
 import io.callswitch.protocol.Problem;
@@ -9,6 +10,9 @@ import io.callswitch.shard.owner.SwitchContext;
 import io.callswitch.shard.proto.BudgetStatus;
 import io.callswitch.shard.proto.BudgetStatus.Level;
 import io.callswitch.shard.routing.ShardRequest;
+import io.callswitch.shard.state.AddressOutcomes;
+import io.callswitch.shard.state.CallRecord;
+import io.callswitch.shard.state.ExpiringOutcomes;
 import io.callswitch.shard.state.ShardState;
 import io.callswitch.shard.trunk.TrunkEndpoint;
 import java.util.Map;
@@ -25,6 +29,12 @@ public final class Quotas {
 
     /** The application key of an action that stores no outcome, to which only the backlog limits apply. */
     private static final int NO_APPLICATION = 0;
+
+    /** Of one leg, or of the call ids that resolve to one call. It holds about 25,000 outcomes. */
+    private static final int MAX_ADDRESS_BYTES = 1 << 20;
+
+    /** The vote and the decision of a join across shards have the outcomes of all addresses of its other source. */
+    private static final int MAX_EXPORTED_ADDRESS_BYTES = 4 << 20;
 
     private final SwitchContext node;
     private final ShardState state;
@@ -56,6 +66,10 @@ public final class Quotas {
 
     /** A command that {@code closesCall}, such as a join, is never refused for the outcomes that its call has stored. */
     public @Nullable Problem checkCommand(ShardRequest request, boolean closesCall) {
+        if (request.getCommand().getFollowSuccessors() && isAddressFull(request)) {
+            return createRefusal("The addressed leg or call is at its limit of " + MAX_ADDRESS_BYTES
+                    + " bytes of stored outcomes for following commands. Address its current call instead.");
+        }
         if (!closesCall && state.getCalls().getOutcomeBytes() >= limits.outcomeBytes()) {
             int outcomeBytes = state.getCalls().getScopeOutcomeBytes(request.getTargetId());
             if (outcomeBytes >= limits.outcomeBytes()) {
@@ -66,7 +80,29 @@ public final class Quotas {
         return checkRequest(request, Level.REFUSES_COMMANDS);
     }
 
-    /** Checks a signal, or the lock of a join's other source. */
+    /** An address with overdue outcomes accepts the command whose entry expires them. */
+    private boolean isAddressFull(ShardRequest request) {
+        CallRecord call = state.getCalls().getCall(request.getTargetNumber());
+        ExpiringOutcomes scope = call.findAddressScope(AddressOutcomes.computeKey(request.getCommand()));
+        return scope != null
+                && scope.getLog().getSizeBytes() >= MAX_ADDRESS_BYTES
+                && !scope.hasOverdueOutcomes(state.getClock());
+    }
+
+    /** Checks the lock of a join's other source. */
+    public @Nullable Problem checkLock(WireCall source) {
+        CallRecord applied = state.getCalls().findCall(source.getNumber());
+        if (applied != null && applied.getAddressBytes() > MAX_EXPORTED_ADDRESS_BYTES) {
+            return new Problem(
+                    ErrorCode.INVALID_STATE,
+                    "other_call_id " + source.getCallId() + " has " + applied.getAddressBytes()
+                            + " bytes of outcomes of following commands, and the limit is "
+                            + MAX_EXPORTED_ADDRESS_BYTES + ". Send the join to that call instead.");
+        }
+        return checkBacklog();
+    }
+
+    /** Checks a signal. */
     public @Nullable Problem checkBacklog() {
         return checkBudgets(NO_APPLICATION, Level.REFUSES_COMMANDS);
     }

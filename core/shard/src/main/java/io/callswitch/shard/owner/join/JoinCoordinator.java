@@ -8,6 +8,7 @@ import io.callswitch.protocol.CallIds;
 import io.callswitch.protocol.ErrorCode;
 import io.callswitch.protocol.Problem;
 import io.callswitch.protocol.ProblemException;
+import io.callswitch.protocol.proto.Command;
 import io.callswitch.protocol.wire.WireMessage;
 import io.callswitch.shard.owner.OwnerCounters.Name;
 import io.callswitch.shard.owner.SwitchContext;
@@ -28,6 +29,7 @@ import io.callswitch.shard.owner.task.TaskQueue;
 import io.callswitch.shard.reconciliation.ShardReconciler;
 import io.callswitch.shard.routing.Failures;
 import io.callswitch.shard.routing.ShardRequest;
+import io.callswitch.shard.state.AddressOutcomes;
 import io.callswitch.shard.state.Decision;
 import io.callswitch.shard.state.JoinStep;
 import io.callswitch.shard.state.Lock;
@@ -207,9 +209,9 @@ public final class JoinCoordinator {
         task.onRefused(new Problem(ErrorCode.OVERLOADED, "Shard " + state.getShard() + " has too many running joins."));
     }
 
-    private record ScopedKey(String targetId, long key) {
+    private record ScopedKey(String targetId, long addressKey, long key) {
         ScopedKey(ShardRequest request) {
-            this(request.getTargetId(), request.getKey());
+            this(request.getTargetId(), AddressOutcomes.computeKey(request.getCommand()), request.getKey());
         }
     }
 
@@ -240,7 +242,7 @@ public final class JoinCoordinator {
             }
             WireCall addressed = proposer.resolveTarget(task.getRequest());
             Lock competitor = addressed == null ? null : locks.findLock(addressed);
-            if (addressed == null || (competitor != null && !isOlderThan(competitor))) {
+            if (addressed == null || needsResolution(addressed) || (competitor != null && !isOlderThan(competitor))) {
                 node.incrementCounter(Name.JOINS_RESTARTED);
                 abortJoin(tasks::resumeTask);
             } else if (!locks.waitIfLocked(addressed, this) && !waitBeforeRelease(addressed, vote)) {
@@ -258,6 +260,14 @@ public final class JoinCoordinator {
         @Override
         public void onRefused(Problem refusal) {
             abortJoin(waiter -> waiter.onRefused(refusal));
+        }
+
+        /** Returns whether a following command's call has closed, or its leg has hung up, since the join started. */
+        private boolean needsResolution(WireCall addressed) {
+            Command command = task.getRequest().getCommand();
+            String legId = command.getFollowedLegId();
+            return command.getFollowSuccessors()
+                    && (legId.isEmpty() ? !addressed.isActive() : addressed.findLeg(legId) == null);
         }
 
         /** If a signal that the join waits for is behind its own lock, the join times out, and its retry follows that signal. */

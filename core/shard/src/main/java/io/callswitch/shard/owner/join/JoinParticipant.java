@@ -209,7 +209,7 @@ public final class JoinParticipant {
         }
 
         private boolean acquireLock(WireCall source) {
-            Problem refusal = quotas.checkBacklog();
+            Problem refusal = quotas.checkLock(source);
             if (refusal != null) {
                 sendFailure(refusal);
                 return false;

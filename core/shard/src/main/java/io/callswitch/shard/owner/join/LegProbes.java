@@ -4,13 +4,14 @@ import io.callswitch.shard.owner.SwitchContext;
 import io.callswitch.shard.owner.join.JoinMessage.ExpiredLegs;
 import io.callswitch.shard.owner.join.JoinMessage.Probe;
 import io.callswitch.shard.owner.proposal.Proposer;
+import io.callswitch.shard.proto.CallSuccessor;
 import io.callswitch.shard.proto.LegLocation;
 import io.callswitch.shard.proto.LegProbe;
 import io.callswitch.shard.state.LegLocations;
 import io.callswitch.shard.state.ShardState;
 import java.util.TreeMap;
 
-/** Expires the record of a leg that left this shard, once the shard that it moved to has expired its own. */
+/** Expires the record of a leg or an expired call that left this shard, once the shard that it moved to has expired its own. */
 public final class LegProbes {
     private final SwitchContext node;
     private final Proposer proposer;
@@ -29,6 +30,14 @@ public final class LegProbes {
                     .computeIfAbsent(LegLocations.getShard(leg.getCallKey()), _ -> LegProbe.newBuilder())
                     .addLegs(leg);
         }
+        for (CallSuccessor successor : state.getSuccessors().listRemoteSuccessors()) {
+            probesByShard
+                    .computeIfAbsent(LegLocations.getShard(successor.getSuccessorKey()), _ -> LegProbe.newBuilder())
+                    .addSuccessors(successor);
+        }
+        if (state.getSuccessors().getSize() > 0) {
+            proposer.getCleanup().setCompactsSuccessors(true);
+        }
         probesByShard.forEach(
                 (shard, probe) -> node.joins().sendToOwner(new Probe(shard, state.getShard(), probe.build())));
     }
@@ -43,12 +52,21 @@ public final class LegProbes {
                 expired.addLegs(leg);
             }
         }
-        if (expired.getLegsCount() > 0) {
+        for (CallSuccessor successor : message.legs().getSuccessorsList()) {
+            long number = LegLocations.getCallNumber(successor.getSuccessorKey());
+            if (number <= state.getCalls().getLastCallNumber()
+                    && !state.getSuccessors().canResolve(number)) {
+                expired.addSuccessors(successor);
+            }
+        }
+        if (expired.getLegsCount() + expired.getSuccessorsCount() > 0) {
             node.joins().sendToNode(senderId, new ExpiredLegs(message.senderShard(), expired.build()));
         }
     }
 
     public void handleExpiredLegs(LegProbe expired) {
-        proposer.getCleanup().addAllExpiredLegs(expired.getLegsList());
+        proposer.getCleanup()
+                .addAllExpiredLegs(expired.getLegsList())
+                .addAllExpiredSuccessors(expired.getSuccessorsList());
     }
 }

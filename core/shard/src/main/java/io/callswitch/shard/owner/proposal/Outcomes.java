@@ -18,9 +18,11 @@ import io.callswitch.shard.routing.Failures;
 import io.callswitch.shard.routing.Reply;
 import io.callswitch.shard.routing.RequestIds;
 import io.callswitch.shard.routing.ShardRequest;
+import io.callswitch.shard.state.AddressOutcomes;
 import io.callswitch.shard.state.CallRecord;
 import io.callswitch.shard.state.Conference;
 import io.callswitch.shard.state.CreationTable;
+import io.callswitch.shard.state.ExpiringOutcomes;
 import io.callswitch.shard.state.JoinStep;
 import io.callswitch.shard.state.NewOutcome;
 import io.callswitch.shard.state.Outcome;
@@ -104,6 +106,9 @@ public final class Outcomes {
             deferTask(task);
             return true;
         }
+        if (request.getCommand().getFollowSuccessors()) {
+            return handleKnownFollowingCommand(task, applied, call);
+        }
         Outcome outcome = (conference == null ? applied.getOutcomes() : conference.getOutcomes()).findOutcome(key);
         if (outcome == null) {
             outcome = state.getInheritedOutcomes()
@@ -111,11 +116,7 @@ public final class Outcomes {
             if (outcome == null && applied.hasAncestorIds() && handleAncestorCommand(task, applied, call)) {
                 return true;
             }
-            if (outcome == null && state.getGenerations().mayLackOutcomes(callNumber)) {
-                reportExpiry(
-                        task,
-                        call.getCallId()
-                                + " was ended by a recovery, which may have lost the outcome of this request_id.");
+            if (outcome == null && handleLostOutcomes(task, call)) {
                 return true;
             }
             if (outcome == null && applied.mayHaveDropped(request, addressesConference, proposer.getClockMicros())) {
@@ -126,7 +127,7 @@ public final class Outcomes {
                 return true;
             }
             if (outcome == null && conference != null) {
-                return handleExpiredCommand(task, conference, call);
+                return handleExpiredCommand(task, conference.getScope(), call);
             }
             if (outcome == null) {
                 return false;
@@ -134,6 +135,29 @@ public final class Outcomes {
             node.incrementCounter(Name.INHERITED_OUTCOMES);
         }
         sendStoredReply(task, outcome.fingerprint(), outcome.toReply(request.getTargetId()));
+        return true;
+    }
+
+    /** The scope of the command's address has every outcome that matters, so the inherited ones do not. */
+    private boolean handleKnownFollowingCommand(RequestTask task, CallRecord call, WireCall proposed) {
+        ShardRequest request = task.getRequest();
+        ExpiringOutcomes scope = call.findAddressScope(AddressOutcomes.computeKey(request.getCommand()));
+        Outcome outcome = scope == null ? null : scope.getLog().findOutcome(request.getKey());
+        if (outcome == null) {
+            return handleLostOutcomes(task, proposed) || (scope != null && handleExpiredCommand(task, scope, proposed));
+        }
+        sendStoredReply(task, outcome.fingerprint(), outcome.toReply(request.getTargetId()));
+        return true;
+    }
+
+    /** Returns false unless a recovery may have lost outcomes of {@code call}. Then {@code task} is answered. */
+    private boolean handleLostOutcomes(RequestTask task, WireCall call) {
+        if (!state.getGenerations().mayLackOutcomes(call.getNumber())) {
+            return false;
+        }
+        reportExpiry(
+                task,
+                call.getCallId() + " was ended by a recovery, which may have lost the outcome of this request_id.");
         return true;
     }
 
@@ -162,17 +186,17 @@ public final class Outcomes {
         return true;
     }
 
-    /** Returns false unless {@code conference} may have run the command, and no longer has its outcome. Then {@code task} is answered. */
-    private boolean handleExpiredCommand(RequestTask task, Conference conference, WireCall proposed) {
+    /** Returns false unless {@code scope} may have run the command, and no longer has its outcome. Then {@code task} is answered. */
+    private boolean handleExpiredCommand(RequestTask task, ExpiringOutcomes scope, WireCall proposed) {
         ShardRequest request = task.getRequest();
-        if (conference.mayHaveExpired(request, proposer.getClockMicros())) {
+        if (scope.mayHaveExpired(request, proposer.getClockMicros())) {
             reportExpiry(
                     task,
                     request.getTargetId()
                             + " no longer stores the outcome of this request_id, or of a UUIDv7 that is at least as new.");
             return true;
         }
-        if (conference.omitsExpiredKeys()
+        if (scope.omitsExpiredKeys()
                 && RequestIds.parseTimeMicros(request.getCommand().getRequestId()) <= 0
                 && !isEffectiveHangup(request.getCommand(), proposed)) {
             reportExpiry(
@@ -202,7 +226,9 @@ public final class Outcomes {
 
     public void proposeSuccess(RequestTask task, WireCall call, @Nullable JoinStep joinStep, Transition transition) {
         ShardRequest request = task.getRequest();
-        ByteString result = CommandCodec.encodeResult(transition.result(), request.getTargetId());
+        // The outcome of a following command moves to other calls, so it must name its own.
+        String scopeId = request.getCommand().getFollowSuccessors() ? "" : request.getTargetId();
+        ByteString result = CommandCodec.encodeResult(transition.result(), scopeId);
         proposer.proposeEntry(
                 transition, createOutcome(NewOutcome.Kind.SUCCESS, request, call.getNumber(), result), joinStep);
         proposer.sendAfterProposals(task, new Reply.Succeeded(transition.result()));
@@ -266,6 +292,7 @@ public final class Outcomes {
                 RequestIds.parseTimeMicros(request.getCommand().getRequestId()),
                 body,
                 request.getApplicationKey(),
-                request.addressesConference() && node.formats().canWriteFormat4());
+                request.addressesConference() && node.formats().canWriteFormat4(),
+                AddressOutcomes.computeKey(request.getCommand()));
     }
 }

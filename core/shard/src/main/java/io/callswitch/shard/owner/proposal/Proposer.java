@@ -6,7 +6,6 @@ import io.callswitch.calls.Transition;
 import io.callswitch.calls.WireCall;
 import io.callswitch.calls.WireLeg;
 import io.callswitch.protocol.CallIds;
-import io.callswitch.protocol.ErrorCode;
 import io.callswitch.protocol.InstanceKey;
 import io.callswitch.protocol.Problem;
 import io.callswitch.protocol.Trunks;
@@ -251,8 +250,7 @@ public final class Proposer implements CallContext {
     public void reportMissingCall(Attempt attempt) {
         String targetId = attempt.getRequest().getTargetId();
         Problem failure = isForgotten(attempt.getRequest().getTenant(), targetId)
-                ? new Problem(
-                        ErrorCode.REQUEST_EXPIRED, targetId + " is closed, and its outcomes are no longer stored.")
+                ? Failures.createExpired(targetId)
                 : Failures.createNotFound(targetId);
         sendLinearizableFailure(attempt, failure);
     }
@@ -375,6 +373,9 @@ public final class Proposer implements CallContext {
         }
         if (manualRetries.hasUnsavedOutage()) {
             getCleanup().addTrunkProgress(manualRetries.takeRecord());
+        }
+        if (!state.getSuccessors().isEnabled() && canWriteFormat4()) {
+            getCleanup().setCompactsSuccessors(true);
         }
         long publishedIndex = state.getBacklog().getPublishedIndex();
         var bookkeeping = new Bookkeeping(

@@ -58,6 +58,8 @@ public final class ReleaseWaits {
                     BLIND_TRANSFER,
                     ATTENDED_TRANSFER,
                     LEAVE_CONFERENCE,
+                    PARK,
+                    UPDATE_LEG,
                     ENQUEUE,
                     DEQUEUE,
                     STOP_RECORDING,
@@ -115,7 +117,7 @@ public final class ReleaseWaits {
 
     private static boolean mayReleaseLegs(Command.Type type) {
         return switch (type) {
-            case HANGUP, BLIND_TRANSFER, ATTENDED_TRANSFER, LEAVE_CONFERENCE -> true;
+            case HANGUP, BLIND_TRANSFER, ATTENDED_TRANSFER, LEAVE_CONFERENCE, PARK, UPDATE_LEG -> true;
             default -> false;
         };
     }

@@ -9,8 +9,8 @@ import java.util.function.Consumer;
 /** A command, signal or read at its owner. Its handler starts over each time that it runs. */
 public final class RequestTask implements Task, Attempt {
     private final Attempt attempt;
-    private final ShardRequest request;
     private final Consumer<RequestTask> handler;
+    private ShardRequest request;
     private long joinStartedAtMicros;
     private long firstRunMicros;
 
@@ -33,6 +33,11 @@ public final class RequestTask implements Task, Attempt {
     @Override
     public void sendRedirect() {
         attempt.sendRedirect();
+    }
+
+    /** Makes a following command address the call {@code callId} of the same shard. */
+    public void setTarget(String callId) {
+        request = request.withTarget(new Reply.Forward(callId, /* appliedVersion= */ 0));
     }
 
     /** Returns the {@code nowMicros} of the first call, so that a restarted join keeps its age. */
