@@ -178,6 +178,7 @@ public final class ShardHost implements StateMachine.Factory {
     private void postChanges() {
         networks.updatePeers();
         load.takeSample();
+        load.getLeases().updateLeases();
         for (Loop loop : loops) {
             loop.link().checkDelay();
             loop.cluster().postChanges();

@@ -1,5 +1,8 @@
 package io.callswitch.shard;
 
+import java.util.LinkedHashMap;
+import java.util.Map;
+import io.callswitch.shard.tenant.LoopLeases;
 import io.callswitch.protocol.CallIds;
 import io.callswitch.protocol.ClusterSetting;
 import io.callswitch.protocol.InstanceKey;
@@ -47,6 +50,7 @@ final class ShardLoop {
 
     private final SwitchContext node;
     private final LoopAdmission admission;
+    private final LoopLeases leases;
     private final Int2ObjectMap<ShardReplica> replicas = new Int2ObjectLinkedOpenHashMap<>();
     private final Int2ObjectMap<ShardOwner> owners = new Int2ObjectLinkedOpenHashMap<>();
     private boolean serving;
@@ -77,7 +81,8 @@ final class ShardLoop {
         this.loopIndex = loopIndex;
         Scheduler scheduler = environment.scheduler();
 
-        admission = new LoopAdmission(scheduler, load, settings, new AdmittedShards());
+        leases = new LoopLeases(load.getLeases(), cluster);
+        admission = new LoopAdmission(scheduler, load, leases, settings, new AdmittedShards());
         var actionClock = new ActionClock(scheduler, cluster);
         node = new SwitchContext(
                 environment.nodeId(),
@@ -86,7 +91,7 @@ final class ShardLoop {
                 cluster,
                 environment.network().getFormats(),
                 settings,
-                new OwnerCounters(environment, cluster, commitLatency, admission),
+                new OwnerCounters(environment, cluster, commitLatency, admission, leases),
                 new WireWriter(INITIAL_BUFFER_BYTES),
                 new WireWriter(INITIAL_BUFFER_BYTES),
                 new ShardStages(scheduler, actionClock),
@@ -146,6 +151,14 @@ final class ShardLoop {
                 node.trunks().getMinRoundTripMicros());
     }
 
+    private Map<Integer, Map<String, Integer>> countCallsByShard() {
+        Map<Integer, Map<String, Integer>> counts = new LinkedHashMap<>();
+        if (node.isServing()) {
+            owners.forEach((shard, owner) -> counts.put(shard, owner.countCallsByTenant()));
+        }
+        return counts;
+    }
+
     private long sumReplicas(ToLongFunction<ShardState> getValue) {
         long sum = 0;
         for (ShardReplica replica : replicas.values()) {
@@ -193,6 +206,9 @@ final class ShardLoop {
         node.budget().updateStatus(loopIndex, node.cluster(), replicas.values(), node.joins());
         long nowMicros = node.scheduler().getMonotonicMicros();
         admission.updateLimits(nowMicros);
+        if (leases.hasTenants()) {
+            leases.setCallCounts(countCallsByShard());
+        }
         node.trunks().renewDirectiveCapacity();
         owners.values().forEach(owner -> owner.checkTimeouts(nowMicros));
         node.trunks().checkTimeouts();

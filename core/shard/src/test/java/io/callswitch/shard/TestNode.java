@@ -1,5 +1,7 @@
 package io.callswitch.shard;
 
+import io.callswitch.protocol.proto.TenantRecord;
+import java.util.Map;
 import io.callswitch.protocol.ClusterSetting;
 import io.callswitch.protocol.ClusterSettings;
 import io.callswitch.protocol.ClusterView;
@@ -26,6 +28,7 @@ final class TestNode implements ClusterView {
 
     private final List<Runnable> listeners = new ArrayList<>();
     private ClusterSettings clusterSettings;
+    private Map<String, TenantRecord> tenants = Map.of();
     private boolean draining;
 
     TestNode(Environment environment, ShardSettings settings, ReplicationSettings replicationSettings) {
@@ -57,6 +60,15 @@ final class TestNode implements ClusterView {
 
     void setSetting(ClusterSetting setting, long value) {
         clusterSettings = clusterSettings.withValue(setting, value);
+    }
+
+    void setTenants(Map<String, TenantRecord> newTenants) {
+        tenants = newTenants;
+    }
+
+    @Override
+    public Map<String, TenantRecord> getTenants() {
+        return tenants;
     }
 
     @Override

@@ -28,6 +28,7 @@ final class AdmissionQueue {
     private final RateLimit limit;
     private final Policy policy;
     private final int maxLength;
+    private final Function<ShardRequest, String> getTenant;
     private final Stage stage;
     private final Map<String, Tenant> tenants = new HashMap<>();
     /** The tenants that have waiting attempts, in the order in which they are served. */
@@ -117,7 +118,8 @@ final class AdmissionQueue {
     }
 
     /** {@code maxLength} bounds each sender's queue. */
-    AdmissionQueue(Policy policy, int maxLength, Stage stage) {
+    AdmissionQueue(Policy policy, int maxLength, Function<ShardRequest, String> getTenant, Stage stage) {
+ this.getTenant = getTenant;
         this.limit = new RateLimit(policy.minRate(), policy.recentSeconds());
         this.policy = policy;
         this.maxLength = maxLength;
@@ -135,7 +137,7 @@ final class AdmissionQueue {
 
     /** Returns whether an attempt with the key of {@code request} waits. */
     boolean hasWaiters(ShardRequest request) {
-        Tenant tenant = isEmpty() ? null : tenants.get(ShareKey.getTenant(request));
+        Tenant tenant = isEmpty() ? null : tenants.get(getTenant.apply(request));
         Sender sender =
                 tenant == null ? null : tenant.senders.get(policy.getKey().apply(request));
         return sender != null && sender.hasWaiters();
@@ -155,7 +157,7 @@ final class AdmissionQueue {
     }
 
     void submitAttempt(Attempt attempt, long nowMicros) {
-        Tenant tenant = obtainTenant(ShareKey.getTenant(attempt.getRequest()));
+        Tenant tenant = obtainTenant(getTenant.apply(attempt.getRequest()));
         Sender sender = obtainSender(tenant, policy.getKey().apply(attempt.getRequest()));
         boolean hasToken = (isEmpty() && limit.hasToken(nowMicros))
                 || (!tenant.hasWaiters() && tenant.hasReservedToken(nowMicros))

@@ -50,7 +50,6 @@ public final class DownstreamDelay {
         this.network = environment.network();
         this.replication = replication;
         this.cluster = cluster;
-        network.registerReceiver(CHANNEL, this::handleReport);
     }
 
     /**
@@ -87,7 +86,7 @@ public final class DownstreamDelay {
         return scheduler.getMonotonicMicros() < report.expiryMicros() ? report : Report.NONE;
     }
 
-    private void handleReport(String senderId, LoadReport report) {
+    void handleReport(String senderId, LoadReport report) {
         long nowMicros = scheduler.getMonotonicMicros();
         if (report.getClusterDelayMicros() > 0) {
             clusterReport = new Report(

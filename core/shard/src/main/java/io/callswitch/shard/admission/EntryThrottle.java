@@ -1,5 +1,6 @@
 package io.callswitch.shard.admission;
 
+import io.callswitch.protocol.Tenants;
 import io.callswitch.protocol.ErrorCode;
 import io.callswitch.protocol.Problem;
 import io.callswitch.protocol.Result;
@@ -28,6 +29,7 @@ public final class EntryThrottle {
     private final Map<String, Application> applications = new ConcurrentHashMap<>();
 
     private final LongAdder refusalCount = new LongAdder();
+    private final Map<String, LongAdder> refusalCountsByTenant = new ConcurrentHashMap<>();
 
     /** Returns the refusal of a new call, or null if it goes to its owner. */
     public @Nullable Problem checkRequest(String application, long nowMicros) {
@@ -43,6 +45,7 @@ public final class EntryThrottle {
             return null;
         }
         refusalCount.increment();
+        state.tenantRefusalCount.increment();
         return state.refusal;
     }
 
@@ -51,7 +54,8 @@ public final class EntryThrottle {
         if (result instanceof Result.Failure<?>(Problem problem)
                 && problem.code() == ErrorCode.OVERLOADED
                 && problem.retryAfterMillis() > 0) {
-            Application state = applications.computeIfAbsent(application, _ -> new Application(problem, nowMicros));
+            Application state = applications.computeIfAbsent(application, _ -> new Application(problem, obtainTenantCount(application), nowMicros));
+ state.tenantRefusalCount.increment();
             state.refusal = problem;
             state.endMicros = nowMicros + THROTTLE_MICROS;
             return;
@@ -66,7 +70,19 @@ public final class EntryThrottle {
         return refusalCount.sum();
     }
 
+    /** Includes the owners' refusals. */
+    long getRefusalCount(String tenant) {
+        LongAdder count = refusalCountsByTenant.get(tenant);
+        return count == null ? 0 : count.sum();
+    }
+
+    private LongAdder obtainTenantCount(String application) {
+        return refusalCountsByTenant.computeIfAbsent(
+                Tenants.selectCreationTenant(Tenants.getTenant(application)), _ -> new LongAdder());
+    }
+
     private static final class Application {
+        private final LongAdder tenantRefusalCount;
         private final TokenBucket tokens = new TokenBucket(MIN_RATE * BURST_SECONDS, 1e6 / MIN_RATE);
         private final long startMicros;
         private volatile long endMicros;
@@ -77,7 +93,8 @@ public final class EntryThrottle {
 
         private double measuredSeconds;
 
-        Application(Problem refusal, long nowMicros) {
+        Application(Problem refusal, LongAdder tenantRefusalCount, long nowMicros) {
+ this.tenantRefusalCount = tenantRefusalCount;
             this.refusal = refusal;
             startMicros = nowMicros;
             updateMicros = nowMicros;

@@ -1,5 +1,6 @@
 package io.callswitch.shard.admission;
 
+import io.callswitch.shard.tenant.LoopLeases;
 import io.callswitch.calls.Commands;
 import io.callswitch.protocol.Problem;
 import io.callswitch.protocol.proto.Command;
@@ -74,6 +75,7 @@ public final class LoopAdmission {
 
     private final Scheduler scheduler;
     private final NodeLoad node;
+    private final LoopLeases leases;
     private final AdmissionQueue calls;
     private final AdmissionQueue actions;
     private final AdmissionQueue conferences;
@@ -106,7 +108,8 @@ public final class LoopAdmission {
     }
 
     /** Call it on the core thread. */
-    public LoopAdmission(Scheduler scheduler, NodeLoad node, ShardSettings settings, Shards shards) {
+    public LoopAdmission(Scheduler scheduler, NodeLoad node, LoopLeases leases, ShardSettings settings, Shards shards) {
+ this.leases = leases;
         this.scheduler = scheduler;
         this.node = node;
         this.shards = shards;
@@ -118,10 +121,10 @@ public final class LoopAdmission {
                 /* recentSeconds= */ 1,
                 ShareKey::ofSender,
                 () -> new WaitingCreations(callRefusals));
-        calls = new AdmissionQueue(callPolicy, maxLength, new CallStage());
-        actions = new AdmissionQueue(ACTION_POLICY, maxLength, new ActionStage());
+        calls = new AdmissionQueue(callPolicy, maxLength, leases::getTenant, new CallStage());
+        actions = new AdmissionQueue(ACTION_POLICY, maxLength, leases::getTenant, new ActionStage());
         actions.setReservedFactor(FLOOR_FACTOR);
-        conferences = new AdmissionQueue(CONFERENCE_POLICY, maxLength, new ConferenceStage());
+        conferences = new AdmissionQueue(CONFERENCE_POLICY, maxLength, leases::getTenant, new ConferenceStage());
         queues = List.of(actions, conferences, calls);
         runTask = new CycleEndTask(scheduler, this::runAttempts);
         node.addLoop(this);
@@ -138,9 +141,9 @@ public final class LoopAdmission {
         updateLimits(nowMicros);
         boolean isCreation = request.hasCommand() && Commands.isCreation(request.getCommand());
         // The retry of a call that exists gets its outcome like any command.
-        AdmissionQueue queue =
-                isCreation && !(isLimitingCalls(nowMicros) && shards.isRepeatedCreation(request)) ? calls : actions;
-        queue.submitAttempt(attempt, nowMicros);
+        boolean createsCall = isCreation && !(mayLimitCall(request, nowMicros) && shards.isRepeatedCreation(request));
+        AdmissionQueue queue = createsCall ? calls : actions;
+        queue.submitAttempt(leases.trackAttempt(attempt, createsCall), nowMicros);
         if (!queue.isEmpty()) {
             runTask.requestRun();
         }
@@ -185,8 +188,8 @@ public final class LoopAdmission {
         return actions.getOverflowCount() + conferences.getOverflowCount();
     }
 
-    private boolean isLimitingCalls(long nowMicros) {
-        return !calls.isEmpty() || calls.isOverloaded(nowMicros);
+    private boolean mayLimitCall(ShardRequest request, long nowMicros) {
+        return !calls.isEmpty() || calls.isOverloaded(nowMicros) || leases.hasLimit(request);
     }
 
     private void updateRates(long nowMicros) {
@@ -273,19 +276,26 @@ public final class LoopAdmission {
         @Override
         public void runAttempt(Attempt attempt, long nowMicros) {
             maxCallRateTokens.takeTokens(1, nowMicros);
+            leases.onAdmitted(attempt, nowMicros);
             shards.runAttempt(attempt);
         }
 
         @Override
         public @Nullable Problem checkQuota(String tenant, long nowMicros) {
-            return maxCallRateTokens.countTokens(nowMicros) < 1 ? CALL_REFUSAL : null;
+            return maxCallRateTokens.countTokens(nowMicros) < 1 ? CALL_REFUSAL : leases.checkLimits(tenant, /* createsCall= */ true, nowMicros);
         }
     }
 
     private final class ActionStage implements AdmissionQueue.Stage {
+        @Override
+        public @Nullable Problem checkQuota(String tenant, long nowMicros) {
+            return leases.checkLimits(tenant, /* createsCall= */ false, nowMicros);
+        }
+
         /** A later command to a paced conference waits too, so that pipelined commands keep their order. */
         @Override
         public void runAttempt(Attempt attempt, long nowMicros) {
+            leases.onAdmitted(attempt, nowMicros);
             if (getCopiedBytes(attempt.getRequest()) >= MIN_PACED_BYTES
                     || conferences.hasWaiters(attempt.getRequest())) {
                 conferences.submitAttempt(attempt, nowMicros);

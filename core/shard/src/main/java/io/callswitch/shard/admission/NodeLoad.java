@@ -1,5 +1,8 @@
 package io.callswitch.shard.admission;
 
+import io.callswitch.protocol.Tenants;
+import io.callswitch.runtime.Network;
+import io.callswitch.shard.tenant.NodeLeases;
 import io.callswitch.protocol.ClusterView;
 import io.callswitch.protocol.Sites;
 import io.callswitch.protocol.proto.ClusterNode;
@@ -41,6 +44,7 @@ public final class NodeLoad {
     private final long targetMicros;
     private final int coldTargetFactor;
     private final DownstreamDelay downstream;
+    private final NodeLeases leases;
     private final EntryThrottle throttle = new EntryThrottle();
     private final List<LoopAdmission> loops = new ArrayList<>();
     private long sampleMicros;
@@ -60,6 +64,13 @@ public final class NodeLoad {
         targetMicros = Math.max(1, settings.overload().targetDelayMicros());
         coldTargetFactor = settings.overload().coldTargetFactor();
         downstream = new DownstreamDelay(environment, replication, cluster);
+        Network network = environment.network();
+        leases = new NodeLeases(
+                environment, replication, cluster, (nodeId, message) -> network.send(nodeId, DownstreamDelay.CHANNEL, message));
+        network.registerReceiver(DownstreamDelay.CHANNEL, (senderId, message) -> {
+            downstream.handleReport(senderId, message);
+            leases.handleMessage(senderId, message);
+        });
         sampleMicros = scheduler.getMonotonicMicros();
         Metrics metrics = environment.metrics();
         metrics.registerCounter(
@@ -71,6 +82,14 @@ public final class NodeLoad {
                                 .sum());
         metrics.registerCounter(
                 "new_calls_shed", "New calls that were refused because of overload.", this::countCallRefusals);
+        metrics.register(
+                Metrics.Type.COUNTER,
+                "tenant_new_calls_shed",
+                "A tenant's new calls that entered at this node, and were refused for overload or for a limit of the tenant.",
+                List.of("tenant"),
+                samples -> cluster.getTenants()
+                        .keySet()
+                        .forEach(tenant -> samples.add((double) throttle.getRefusalCount(tenant), Tenants.formatId(tenant))));
         metrics.registerGauge(
                 "queueing_delay_seconds",
                 "How much longer than necessary this node's commits take, or its events take to be delivered.",
@@ -82,6 +101,10 @@ public final class NodeLoad {
 
     public DownstreamDelay getDownstream() {
         return downstream;
+    }
+
+    public NodeLeases getLeases() {
+        return leases;
     }
 
     public EntryThrottle getThrottle() {

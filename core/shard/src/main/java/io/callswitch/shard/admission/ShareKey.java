@@ -10,10 +10,6 @@ import io.callswitch.shard.routing.ShardRequest;
  * @param targetId the call or conference that has a share of its own, or the empty string
  */
 record ShareKey(int applicationKey, String trunk, String targetId) {
-    static String getTenant(ShardRequest request) {
-        return "";
-    }
-
     static ShareKey ofSender(ShardRequest request) {
         return new ShareKey(request.getApplicationKey(), request.getTrunk(), "");
     }

@@ -23,6 +23,8 @@ final class WaitingCreations implements WaitingAttempts {
     private static final long TIMEOUT_MICROS = 400_000;
     /** Long enough to fill the gap between two rounds. */
     private static final long OVERLOAD_TIMEOUT_MICROS = 25_000;
+    /** Long enough for a lease from another site. */
+    private static final long QUOTA_TIMEOUT_MICROS = 200_000;
 
     private final Refusals refusals;
     private final ArrayDeque<Waiter> firstAttempts = new ArrayDeque<>(0);
@@ -83,8 +85,8 @@ final class WaitingCreations implements WaitingAttempts {
 
     @Override
     public boolean checkTimeouts(@Nullable Problem quotaRefusal, long nowMicros) {
-        boolean prompt = nowMicros < overloadEndMicros;
-        long cutoffMicros = nowMicros - (prompt ? OVERLOAD_TIMEOUT_MICROS : TIMEOUT_MICROS);
+        long promptMicros = quotaRefusal == null ? OVERLOAD_TIMEOUT_MICROS : QUOTA_TIMEOUT_MICROS;
+        long cutoffMicros = nowMicros - (nowMicros < overloadEndMicros ? promptMicros : TIMEOUT_MICROS);
         Problem refusal = Objects.requireNonNullElse(quotaRefusal, LoopAdmission.CALL_REFUSAL);
         int previousLength = getLength();
         while (!firstAttempts.isEmpty() && firstAttempts.getFirst().arrivalMicros() <= cutoffMicros) {

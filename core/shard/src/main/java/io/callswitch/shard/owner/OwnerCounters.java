@@ -1,5 +1,9 @@
 package io.callswitch.shard.owner;
 
+import io.callswitch.protocol.proto.Event;
+import io.callswitch.protocol.wire.WireReader;
+import com.google.protobuf.ByteString;
+import io.callswitch.shard.tenant.LoopLeases;
 import io.callswitch.replication.LeaderView;
 import io.callswitch.runtime.CycleEndTask;
 import io.callswitch.runtime.Environment;
@@ -14,6 +18,7 @@ public final class OwnerCounters {
     private final long[] counts = new long[Name.values().length];
     private final LatencyHistogram commitLatency;
     private final LoopAdmission admission;
+    private final LoopLeases leases;
     private final LeaderView replication;
     private final CycleEndTask recordTask;
 
@@ -23,7 +28,8 @@ public final class OwnerCounters {
     private int unrecordedEventCount;
 
     public OwnerCounters(
-            Environment environment, LeaderView replication, LatencyHistogram commitLatency, LoopAdmission admission) {
+            Environment environment, LeaderView replication, LatencyHistogram commitLatency, LoopAdmission admission, LoopLeases leases) {
+ this.leases = leases;
         this.admission = admission;
         this.commitLatency = commitLatency;
         this.replication = replication;
@@ -44,6 +50,16 @@ public final class OwnerCounters {
         }
         unrecordedEventCount += eventCount;
         recordTask.requestRun();
+    }
+
+    /** Charges the committed {@code eventBlock} of one entry to its tenant, which all of its events share. */
+    void countEventBytes(ByteString eventBlock) {
+        if (leases.hasTenants()) {
+            WireReader events = WireReader.wrapContent(eventBlock);
+            WireReader firstEvent = events.readRange(events.readRawVarint());
+            firstEvent.readFieldsBefore(Event.TENANT_FIELD_NUMBER);
+            leases.countEventBytes(firstEvent.readString(Event.TENANT_FIELD_NUMBER), eventBlock.size());
+        }
     }
 
     private void recordLatency() {

@@ -1,5 +1,6 @@
 package io.callswitch.shard.owner;
 
+import java.util.Map;
 import com.google.protobuf.ByteString;
 import io.callswitch.calls.Commands;
 import io.callswitch.calls.Transition;
@@ -139,6 +140,10 @@ public final class ShardOwner {
         return state.getCalls().getActiveCalls().size();
     }
 
+    public Map<String, Integer> countCallsByTenant() {
+        return state.getCalls().countCallsByTenant();
+    }
+
     /** Returns the size of the call that {@code request} addresses, if each waiting task and running join adds a leg to it. */
     public int estimateTargetBytes(ShardRequest request) {
         WireCall call = proposer.resolveTarget(request);
@@ -268,6 +273,7 @@ public final class ShardOwner {
         if (entry.getEventCount() > 0) {
             publisher.publishEntry(previousEventIndex, publicationIndex, entry);
             node.counters().recordCommit(proposal.timeMicros, entry.getEventCount());
+            node.counters().countEventBytes(entry.getEventBlock());
         }
         applyJob.requestRun();
     }

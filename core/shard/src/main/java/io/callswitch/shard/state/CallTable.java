@@ -1,5 +1,8 @@
 package io.callswitch.shard.state;
 
+import io.callswitch.protocol.Tenants;
+import java.util.HashMap;
+import java.util.Map;
 import com.google.protobuf.ByteString;
 import io.callswitch.calls.WireCall;
 import io.callswitch.protocol.CallIds;
@@ -22,6 +25,9 @@ public final class CallTable {
     private final MemoryUsage memoryUsage = new MemoryUsage();
     private final MemoryUsage liveCallUsage = new MemoryUsage();
     private final AddressTransfers addressTransfers = new AddressTransfers();
+    /** Lacks the default tenant. */
+    private final Map<String, Integer> activeCountsByTenant = new HashMap<>();
+
     private long callNumberBase;
     private long lastCallNumber;
     private long outcomeBytes;
@@ -65,6 +71,15 @@ public final class CallTable {
     /** Returns a view of the active calls in creation order. */
     public Collection<CallRecord> getActiveCalls() {
         return activeCalls.values();
+    }
+
+    /** Returns the number of active calls of each tenant that has any. */
+    public Map<String, Integer> countCallsByTenant() {
+        Map<String, Integer> counts = new HashMap<>(activeCountsByTenant);
+        counts.put(
+                Tenants.DEFAULT,
+                activeCalls.size() - counts.values().stream().mapToInt(Integer::intValue).sum());
+        return counts;
     }
 
     public long getLastCallNumber() {
@@ -112,7 +127,13 @@ public final class CallTable {
     /** Applies {@code change} to an active call. {@code applicationKey} is 0 unless a command caused it. */
     void changeCall(CallRecord call, WireChange change, long clockMicros, int applicationKey) {
         int previousBytes = call.getSizeBytes();
-        call.applyChange(change, clockMicros);
+        if (change.replacesState()) {
+            countActiveCall(call, -1);
+            call.applyChange(change, clockMicros);
+            countActiveCall(call, 1);
+        } else {
+            call.applyChange(change, clockMicros);
+        }
         int addedBytes = call.getSizeBytes() - previousBytes;
         if (addedBytes == 0) {
             return;
@@ -152,6 +173,7 @@ public final class CallTable {
         CallRecord stored = findCall(number);
         if (stored != null) {
             countCall(stored, -1);
+            countActiveCall(stored, -1);
         }
         putActiveCall(stored == null ? new CallRecord(number, CallOrigin.NONE) : stored.reopenCall());
     }
@@ -163,6 +185,7 @@ public final class CallTable {
     void closeCall(CallRecord call, long clockMicros) {
         countCall(call, -1);
         addressTransfers.takeFromSource(call);
+        countActiveCall(call, -1);
         call.closeCall(clockMicros);
         countCall(call, 1);
         activeCalls.remove(call.getNumber());
@@ -270,6 +293,7 @@ public final class CallTable {
 
     private void putActiveCall(CallRecord call) {
         closedCalls.removeCall(call.getNumber());
+        countActiveCall(call, 1);
         activeCalls.put(call.getNumber(), call);
         countCall(call, 1);
     }
@@ -280,6 +304,14 @@ public final class CallTable {
         memoryUsage.addBytes(call.getApplicationKey(), sign * call.estimateMemoryBytes());
         if (call.isActive()) {
             liveCallUsage.addBytes(call.getApplicationKey(), sign * call.getSizeBytes());
+        }
+    }
+
+    /** A call has no state until its first change, and no patch changes its tenant. */
+    private void countActiveCall(CallRecord call, int sign) {
+        String tenant = call.isActive() && call.getSizeBytes() > 0 ? call.wrapState().getTenant() : Tenants.DEFAULT;
+        if (!tenant.isEmpty()) {
+            activeCountsByTenant.merge(tenant, sign, (count, added) -> count + added == 0 ? null : count + added);
         }
     }
 
