@@ -1,8 +1,5 @@
 package io.callswitch.shard;
 
-import java.util.LinkedHashMap;
-import java.util.Map;
-import io.callswitch.shard.tenant.LoopLeases;
 import io.callswitch.protocol.CallIds;
 import io.callswitch.protocol.ClusterSetting;
 import io.callswitch.protocol.InstanceKey;
@@ -33,12 +30,15 @@ import io.callswitch.shard.routing.Attempt;
 import io.callswitch.shard.routing.Reply;
 import io.callswitch.shard.routing.ShardRequest;
 import io.callswitch.shard.state.ShardState;
+import io.callswitch.shard.tenant.LoopLeases;
 import io.callswitch.shard.trunk.SignalRouter;
 import io.callswitch.shard.trunk.TrunkEndpoint;
 import io.callswitch.shard.trunk.TrunkStatistics;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
@@ -254,14 +254,13 @@ final class ShardLoop {
     private final class ReplicaListener implements ShardReplica.Listener {
         @Override
         public void onOwnerChanged(int shard, @Nullable ShardOwner owner) {
-            int previousCount = owners.size();
             if (owner == null) {
                 owners.remove(shard);
             } else {
                 owners.put(shard, owner);
                 node.trunks().announceOwnership();
             }
-            admission.changeShardCount(previousCount, owners.size());
+            admission.setShardCount(owners.size());
             updateFigures();
         }
 

@@ -34,7 +34,8 @@ class TenantLimitTest {
     @ValueSource(ints = {0, 1, 3, 20})
     void admitsExactlyMaxCallsAndAnotherAfterHangup(int maxCalls) {
         setLimits(TenantRecord.newBuilder().setMaxCalls(maxCalls));
-        List<CommandResult> calls = Stream.generate(() -> createCall(cluster.createOriginate()).awaitValue())
+        List<CommandResult> calls = Stream.generate(
+                        () -> createCall(cluster.createOriginate()).awaitValue())
                 .limit(maxCalls)
                 .toList();
 
@@ -181,8 +182,8 @@ class TenantLimitTest {
     @Test
     void sharesOverloadBetweenTenantsHoweverManyApplicationsTheyHave() {
         setLimits(TenantRecord.newBuilder());
-        TestCluster.SWITCH_IDS.forEach(id -> cluster.getNode(id)
-                .setSetting(ClusterSetting.MAX_NEW_CALLS_PER_SECOND, 1000));
+        TestCluster.SWITCH_IDS.forEach(
+                id -> cluster.getNode(id).setSetting(ClusterSetting.MAX_NEW_CALLS_PER_SECOND, 1000));
         RequestFlow other = createCalls(OTHER, 300);
         List<RequestFlow> floods = IntStream.range(0, 10)
                 .mapToObj(index -> createCalls(ACME + index, 400))
@@ -247,7 +248,8 @@ class TenantLimitTest {
     /** Only {@code acme} may have calls. */
     private int countLiveCalls() {
         return IntStream.range(0, TestCluster.SHARD_COUNT)
-                .map(shard -> cluster.getOwnerState(shard).getCalls().getActiveCalls().size())
+                .map(shard ->
+                        cluster.getOwnerState(shard).getCalls().getActiveCalls().size())
                 .sum();
     }
 

@@ -1,13 +1,12 @@
 package io.callswitch.shard;
 
-import io.callswitch.protocol.proto.TenantRecord;
-import java.util.Map;
 import io.callswitch.protocol.ClusterSetting;
 import io.callswitch.protocol.ClusterSettings;
 import io.callswitch.protocol.ClusterView;
 import io.callswitch.protocol.Groups;
 import io.callswitch.protocol.proto.ClusterNode;
 import io.callswitch.protocol.proto.Role;
+import io.callswitch.protocol.proto.TenantRecord;
 import io.callswitch.replication.RaftReplication;
 import io.callswitch.replication.Replication;
 import io.callswitch.replication.ReplicationSettings;
@@ -18,6 +17,7 @@ import io.callswitch.storage.StorageSettings;
 import io.callswitch.storage.WalStorage;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 
 /** One process with real storage and replication. It stands in for the controller as its own cluster view. */
 final class TestNode implements ClusterView {

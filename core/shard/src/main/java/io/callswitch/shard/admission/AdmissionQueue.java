@@ -16,10 +16,10 @@ import org.jspecify.annotations.Nullable;
  * The attempts that exceed a {@link RateLimit}, as a hierarchical token bucket. Tenants take turns, and so do the senders of each tenant, so
  * one that asks for less than the others get does not wait. Each tenant and each sender also has a reserved rate, which follows its own
  * baseline. An attempt runs if the limit or one of its two reservations has a token, and it counts against all three.
+ *
+ * <p>A share whose queue shows a <i>surge</i> has a lower floor, so it is limited before any other loses its baseline.
  */
 final class AdmissionQueue {
-    /** The time for which one timeout shows an overload. */
-    static final long OVERLOAD_MICROS = 1_000_000;
     /** There may be thousands of shares, so they are updated less often than the limit. */
     private static final double SHARE_INTERVAL_SECONDS = 0.2;
 
@@ -35,19 +35,25 @@ final class AdmissionQueue {
     private final ArrayDeque<Tenant> waitingTenants = new ArrayDeque<>();
 
     private double shareIntervalSeconds;
-    private double reservedFactor;
+    private Floors floors = new Floors(0, 0);
     private long overflowCount;
-    private long overloadEndMicros = Long.MIN_VALUE;
+    private long surgeEndMicros = Long.MIN_VALUE;
 
     /**
      * @param minRate see {@link RateLimit}
      * @param recentSeconds see {@link RateLimit}
+     * @param surgeMicros for how long a surge counts after its queue has last shown it
      */
     record Policy(
             double minRate,
             double recentSeconds,
+            long surgeMicros,
+            boolean hasReservations,
             Function<ShardRequest, ShareKey> getKey,
             Supplier<WaitingAttempts> createQueue) {}
+
+    /** The multiples of its own baseline that a share gets whatever the delay is, with no surge and during one. */
+    record Floors(double usualFactor, double surgeFactor) {}
 
     /** What follows the queue. */
     interface Stage {
@@ -66,30 +72,30 @@ final class AdmissionQueue {
 
     private abstract class Share {
         final RateLimit reservation = new RateLimit(MIN_SHARE_RATE, SHARE_INTERVAL_SECONDS);
-        long overloadEndMicros = Long.MIN_VALUE;
+        long surgeEndMicros = Long.MIN_VALUE;
         private double appliedFactor;
 
         Share() {
             // A sender whose first traffic is a flood must not get that as its baseline.
-            reservation.assumeIdleHistory();
+            reservation.assumeFullHistory();
         }
 
         abstract boolean hasWaiters();
 
         boolean hasReservedToken(long nowMicros) {
-            if (appliedFactor != reservedFactor) {
+            if (policy.hasReservations() && appliedFactor != getFloorFactor(surgeEndMicros, nowMicros)) {
                 updateReservation(nowMicros);
             }
-            return reservedFactor > 0 && reservation.hasToken(nowMicros);
+            return appliedFactor > 0 && reservation.hasToken(nowMicros);
         }
 
         void updateReservation(long nowMicros) {
-            appliedFactor = reservedFactor;
-            reservation.updateRate(/* factor= */ 0, reservedFactor, nowMicros);
+            appliedFactor = policy.hasReservations() ? getFloorFactor(surgeEndMicros, nowMicros) : 0;
+            reservation.updateRate(/* factor= */ 0, appliedFactor, nowMicros);
         }
 
         boolean isLimited(long nowMicros) {
-            return hasWaiters() || nowMicros < overloadEndMicros;
+            return hasWaiters() || nowMicros < surgeEndMicros;
         }
     }
 
@@ -119,7 +125,7 @@ final class AdmissionQueue {
 
     /** {@code maxLength} bounds each sender's queue. */
     AdmissionQueue(Policy policy, int maxLength, Function<ShardRequest, String> getTenant, Stage stage) {
- this.getTenant = getTenant;
+        this.getTenant = getTenant;
         this.limit = new RateLimit(policy.minRate(), policy.recentSeconds());
         this.policy = policy;
         this.maxLength = maxLength;
@@ -130,9 +136,10 @@ final class AdmissionQueue {
         return limit;
     }
 
-    /** Sets the multiple of its own baseline that a tenant or a sender gets, whatever the limit is. */
-    void setReservedFactor(double factor) {
-        reservedFactor = factor;
+    /** {@code factor} multiplies the recent rate; see {@link RateLimit#computeFactor}. */
+    void updateRate(double factor, Floors newFloors, long nowMicros) {
+        floors = newFloors;
+        limit.updateRate(factor, getFloorFactor(surgeEndMicros, nowMicros), nowMicros);
     }
 
     /** Returns whether an attempt with the key of {@code request} waits. */
@@ -147,9 +154,9 @@ final class AdmissionQueue {
         return waitingTenants.isEmpty();
     }
 
-    /** Returns whether an attempt has recently outlasted its timeout for lack of a token, which shows a lasting excess. */
-    boolean isOverloaded(long nowMicros) {
-        return nowMicros < overloadEndMicros;
+    /** Returns whether a sender that waits for the limit, and not for a quota, has a surge. */
+    boolean hasSurge(long nowMicros) {
+        return nowMicros < surgeEndMicros;
     }
 
     long getOverflowCount() {
@@ -197,11 +204,11 @@ final class AdmissionQueue {
             Problem quotaRefusal = stage.checkQuota(tenant.id, nowMicros);
             limited |= quotaRefusal == null;
             if (checkTimeouts(tenant, quotaRefusal, nowMicros) && quotaRefusal == null) {
-                overloadEndMicros = nowMicros + OVERLOAD_MICROS;
+                surgeEndMicros = nowMicros + policy.surgeMicros();
             }
         }
         waitingTenants.removeIf(tenant -> !tenant.hasWaiters());
-        limit.endInterval(seconds, limited || isOverloaded(nowMicros));
+        limit.endInterval(seconds, limited || hasSurge(nowMicros));
 
         shareIntervalSeconds += seconds;
         if (shareIntervalSeconds >= SHARE_INTERVAL_SECONDS) {
@@ -209,6 +216,10 @@ final class AdmissionQueue {
             updateShares(tenants.values(), nowMicros);
             shareIntervalSeconds = 0;
         }
+    }
+
+    private double getFloorFactor(long endMicros, long nowMicros) {
+        return nowMicros < endMicros ? floors.surgeFactor() : floors.usualFactor();
     }
 
     private Tenant obtainTenant(String id) {
@@ -268,17 +279,17 @@ final class AdmissionQueue {
         stage.runAttempt(attempt, nowMicros);
     }
 
-    private static boolean checkTimeouts(Tenant tenant, @Nullable Problem quotaRefusal, long nowMicros) {
-        boolean timedOut = false;
+    private boolean checkTimeouts(Tenant tenant, @Nullable Problem quotaRefusal, long nowMicros) {
+        boolean hasSurge = false;
         for (Sender sender : tenant.waitingSenders) {
             if (sender.attempts.checkTimeouts(quotaRefusal, nowMicros)) {
-                timedOut = true;
-                sender.overloadEndMicros = nowMicros + OVERLOAD_MICROS;
-                tenant.overloadEndMicros = sender.overloadEndMicros;
+                hasSurge = true;
+                sender.surgeEndMicros = nowMicros + policy.surgeMicros();
+                tenant.surgeEndMicros = sender.surgeEndMicros;
             }
         }
         tenant.waitingSenders.removeIf(sender -> !sender.hasWaiters());
-        return timedOut;
+        return hasSurge;
     }
 
     private void updateShares(Collection<? extends Share> shares, long nowMicros) {

@@ -1,9 +1,9 @@
 package io.callswitch.shard.admission;
 
-import io.callswitch.protocol.Tenants;
 import io.callswitch.protocol.ErrorCode;
 import io.callswitch.protocol.Problem;
 import io.callswitch.protocol.Result;
+import io.callswitch.protocol.Tenants;
 import io.callswitch.runtime.TokenBucket;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -54,8 +54,9 @@ public final class EntryThrottle {
         if (result instanceof Result.Failure<?>(Problem problem)
                 && problem.code() == ErrorCode.OVERLOADED
                 && problem.retryAfterMillis() > 0) {
-            Application state = applications.computeIfAbsent(application, _ -> new Application(problem, obtainTenantCount(application), nowMicros));
- state.tenantRefusalCount.increment();
+            Application state = applications.computeIfAbsent(
+                    application, _ -> new Application(problem, obtainTenantCount(application), nowMicros));
+            state.tenantRefusalCount.increment();
             state.refusal = problem;
             state.endMicros = nowMicros + THROTTLE_MICROS;
             return;
@@ -94,7 +95,7 @@ public final class EntryThrottle {
         private double measuredSeconds;
 
         Application(Problem refusal, LongAdder tenantRefusalCount, long nowMicros) {
- this.tenantRefusalCount = tenantRefusalCount;
+            this.tenantRefusalCount = tenantRefusalCount;
             this.refusal = refusal;
             startMicros = nowMicros;
             updateMicros = nowMicros;

@@ -1,6 +1,5 @@
 package io.callswitch.shard.admission;
 
-import io.callswitch.shard.tenant.LoopLeases;
 import io.callswitch.calls.Commands;
 import io.callswitch.protocol.Problem;
 import io.callswitch.protocol.proto.Command;
@@ -8,9 +7,11 @@ import io.callswitch.runtime.CycleEndTask;
 import io.callswitch.runtime.Scheduler;
 import io.callswitch.runtime.TokenBucket;
 import io.callswitch.shard.ShardSettings;
+import io.callswitch.shard.admission.AdmissionQueue.Floors;
 import io.callswitch.shard.admission.AdmissionQueue.Policy;
 import io.callswitch.shard.routing.Attempt;
 import io.callswitch.shard.routing.ShardRequest;
+import io.callswitch.shard.tenant.LoopLeases;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -27,15 +28,15 @@ public final class LoopAdmission {
     private static final long UPDATE_MICROS = 20_000;
     private static final long POLL_MICROS = 10_000;
     private static final double DELAY_SMOOTHING_MICROS = 50_000;
+    /** Only a delay of about this duration lowers the floor of a sender that has no surge. */
+    private static final double LASTING_DELAY_MICROS = 4_000_000;
     /** With no commit for this long, the last delay says nothing. */
     private static final long DELAY_LIFETIME_MICROS = 500_000;
 
-    // These are multiples of the target delay. A lasting flood is held below BASELINE_TARGET, so other applications
-    // keep their new calls.
-    private static final double REFUSING_TARGET = 0.6;
-    private static final double REFUSING_BASELINE_TARGET = 1.5;
-    private static final double FLOOD_TARGET = 1.5;
-    private static final double BASELINE_TARGET = 3;
+    // These are multiples of the target delay. A flood gets a little more than new calls, since live calls come first.
+    private static final double FLOOD_TARGET = 1.2;
+    private static final double SURGE_FLOOR_TARGET = 1.5;
+    private static final double FLOOR_TARGET = 3;
     private static final double ACTION_TARGET = 4;
     /** A longer sample would cut no limit further, and would only delay the recovery from a pause. */
     private static final double MAX_DELAY = 2 * ACTION_TARGET;
@@ -47,11 +48,13 @@ public final class LoopAdmission {
 
     // These are multiples of a baseline. The first has room for the shards of one node in three.
     private static final double FLOOR_FACTOR = 1.5;
-    private static final double REFUSING_FLOOR_FACTOR = 1.2;
-    private static final double CONFERENCE_FLOOR_FACTOR = 0.25;
+    private static final double SURGE_FLOOR_FACTOR = 1.2;
+    private static final Floors ACTION_FLOORS = new Floors(FLOOR_FACTOR, SURGE_FLOOR_FACTOR);
+    private static final Floors CONFERENCE_FLOORS = new Floors(0.25, 0.25);
 
-    /** A longer wait of a sender's commands or signals shows a flood. */
-    private static final long MAX_ACTION_WAIT_MICROS = 100_000;
+    private static final long CALL_SURGE_MICROS = 1_000_000;
+    /** Backpressure can hide a flood until its window has grown again. */
+    private static final long FLOOD_MICROS = 3_000_000;
 
     // The least credit of a shard's new owner. For 192 shards, these are 5 s of the peak of 25,000 events/s.
     private static final int MIN_CALL_CREDIT = 32;
@@ -64,14 +67,18 @@ public final class LoopAdmission {
     private static final Policy ACTION_POLICY = new Policy(
             /* minRate= */ 400,
             /* recentSeconds= */ 0.25,
+            FLOOD_MICROS,
+            /* hasReservations= */ true,
             ShareKey::ofSender,
-            () -> new WaitingActions(MAX_ACTION_WAIT_MICROS));
+            () -> new WaitingActions(/* slowsSender= */ true));
     /** Counts bytes. It rises slowly, because most of their cost is at the gateways, whose reports take time. One conference slows no sender. */
     private static final Policy CONFERENCE_POLICY = new Policy(
             /* minRate= */ 1_000_000,
             /* recentSeconds= */ 1,
+            FLOOD_MICROS,
+            /* hasReservations= */ false,
             ShareKey::ofTarget,
-            () -> new WaitingActions(Long.MAX_VALUE));
+            () -> new WaitingActions(/* slowsSender= */ false));
 
     private final Scheduler scheduler;
     private final NodeLoad node;
@@ -89,8 +96,19 @@ public final class LoopAdmission {
     private long latencyCount;
     private long sampleMicros;
     private long updateMicros;
+    private double lastingDelayMicros;
     private boolean pollScheduled;
+    private int shardCount;
     private volatile long delayMicros;
+    private volatile Baselines baselines = new Baselines(0, 0, 0);
+
+    /** The rates per second of {@code shardCount} shards together. */
+    record Baselines(int shardCount, double callRate, double actionRate) {
+        Baselines add(Baselines other) {
+            return new Baselines(
+                    shardCount + other.shardCount, callRate + other.callRate, actionRate + other.actionRate);
+        }
+    }
 
     /** The shards of the loop. */
     public interface Shards {
@@ -109,7 +127,7 @@ public final class LoopAdmission {
 
     /** Call it on the core thread. */
     public LoopAdmission(Scheduler scheduler, NodeLoad node, LoopLeases leases, ShardSettings settings, Shards shards) {
- this.leases = leases;
+        this.leases = leases;
         this.scheduler = scheduler;
         this.node = node;
         this.shards = shards;
@@ -119,11 +137,12 @@ public final class LoopAdmission {
         var callPolicy = new Policy(
                 /* minRate= */ 20,
                 /* recentSeconds= */ 1,
+                CALL_SURGE_MICROS,
+                /* hasReservations= */ true,
                 ShareKey::ofSender,
                 () -> new WaitingCreations(callRefusals));
         calls = new AdmissionQueue(callPolicy, maxLength, leases::getTenant, new CallStage());
         actions = new AdmissionQueue(ACTION_POLICY, maxLength, leases::getTenant, new ActionStage());
-        actions.setReservedFactor(FLOOR_FACTOR);
         conferences = new AdmissionQueue(CONFERENCE_POLICY, maxLength, leases::getTenant, new ConferenceStage());
         queues = List.of(actions, conferences, calls);
         runTask = new CycleEndTask(scheduler, this::runAttempts);
@@ -149,11 +168,14 @@ public final class LoopAdmission {
         }
     }
 
-    /** Call it when the loop gains or loses a shard. */
-    public void changeShardCount(int previousCount, int count) {
+    /** Call it when the loop gains or loses a shard. It may have had no other, so a shard's baseline is the mean of the node. */
+    public void setShardCount(int count) {
         long nowMicros = scheduler.getMonotonicMicros();
-        calls.getLimit().changeShardCount(previousCount, count, MIN_CALL_CREDIT, nowMicros);
-        actions.getLimit().changeShardCount(previousCount, count, MIN_ACTION_CREDIT, nowMicros);
+        Baselines total = node.sumBaselines();
+        double divisor = Math.max(1, total.shardCount());
+        calls.getLimit().addShards(count - shardCount, total.callRate() / divisor, MIN_CALL_CREDIT, nowMicros);
+        actions.getLimit().addShards(count - shardCount, total.actionRate() / divisor, MIN_ACTION_CREDIT, nowMicros);
+        shardCount = count;
     }
 
     /** Records that {@code eventCount} events were committed {@code latencyMicros} after their creation. */
@@ -173,11 +195,19 @@ public final class LoopAdmission {
         updateDelay(nowMicros, elapsedMicros);
         updateRates(nowMicros);
         queues.forEach(queue -> queue.endInterval(elapsedMicros / 1e6, nowMicros));
+        baselines = new Baselines(
+                shardCount,
+                calls.getLimit().getBaselineRate(),
+                actions.getLimit().getBaselineRate());
     }
 
-    /** Any thread may call this, and the two counters' methods. */
+    /** Any thread may call this, and the next three methods. */
     long getDelayMicros() {
         return delayMicros;
+    }
+
+    Baselines getBaselines() {
+        return baselines;
     }
 
     long getCallRefusalCount() {
@@ -189,44 +219,35 @@ public final class LoopAdmission {
     }
 
     private boolean mayLimitCall(ShardRequest request, long nowMicros) {
-        return !calls.isEmpty() || calls.isOverloaded(nowMicros) || leases.hasLimit(request);
+        return !calls.isEmpty() || calls.hasSurge(nowMicros) || leases.hasLimit(request);
     }
 
     private void updateRates(long nowMicros) {
-        double ownDelay = delayMicros / node.getOwnTargetMicros();
+        double ownDelay = node.getRelativeOwnDelay(delayMicros);
         double delay = Math.max(ownDelay, node.getRelativeDownstreamDelay());
         // Consumers can delay a gateway, and must never stall a live call.
         double actionDelay = Math.max(ownDelay, node.getRelativeFeedDelay());
-        boolean flooded = actions.isOverloaded(nowMicros);
-        if (flooded) {
-            updateRate(actions, actionDelay / FLOOD_TARGET, MAX_OVERLOAD_FACTOR, /* floorFactor= */ 1, nowMicros);
-        } else {
-            updateRate(actions, actionDelay / ACTION_TARGET, MAX_ACTION_FACTOR, FLOOR_FACTOR, nowMicros);
-        }
-        updateRate(conferences, delay, MAX_OVERLOAD_FACTOR, CONFERENCE_FLOOR_FACTOR, nowMicros);
+        actions.updateRate(
+                actions.hasSurge(nowMicros)
+                        ? RateLimit.computeFactor(actionDelay / FLOOD_TARGET, MAX_OVERLOAD_FACTOR)
+                        : RateLimit.computeFactor(actionDelay / ACTION_TARGET, MAX_ACTION_FACTOR),
+                ACTION_FLOORS,
+                nowMicros);
+        conferences.updateRate(RateLimit.computeFactor(delay, MAX_OVERLOAD_FACTOR), CONFERENCE_FLOORS, nowMicros);
 
-        // A pause or a step in the load may delay calls for longer than a lasting overload, which delays them all.
-        boolean refusing = calls.isOverloaded(nowMicros);
-        double factor = refusing
-                ? RateLimit.computeFactor(delay / REFUSING_TARGET, MAX_OVERLOAD_FACTOR)
-                : RateLimit.computeFactor(delay, MAX_CALL_FACTOR);
-        double floorFactor = refusing ? REFUSING_FLOOR_FACTOR : FLOOR_FACTOR;
-        // A delay with idle threads, and one of a later stage, may have another cause than the load. Neither refuses
-        // the baseline.
-        if (node.isSaturated()) {
-            double target = refusing && !flooded ? REFUSING_BASELINE_TARGET : BASELINE_TARGET;
-            floorFactor *= RateLimit.computeFactor(ownDelay / target, /* maxFactor= */ 1);
-        }
-        // Work on live calls comes first, so new calls get only their floor while it is limited.
-        calls.getLimit().updateRate(flooded ? 0 : factor, floorFactor, nowMicros);
-        calls.setReservedFactor(floorFactor);
+        // A delay with idle threads, and one of a later stage, may have another cause than the load. Neither lowers a
+        // floor.
+        double lastingDelay = node.isSaturated() ? node.getRelativeOwnDelay((long) lastingDelayMicros) : 0;
+        double surgeDelay = node.isIdle() ? 0 : ownDelay;
+        calls.updateRate(
+                RateLimit.computeFactor(delay, calls.hasSurge(nowMicros) ? MAX_OVERLOAD_FACTOR : MAX_CALL_FACTOR),
+                new Floors(
+                        FLOOR_FACTOR * RateLimit.computeFactor(lastingDelay / FLOOR_TARGET, /* maxFactor= */ 1),
+                        SURGE_FLOOR_FACTOR
+                                * RateLimit.computeFactor(surgeDelay / SURGE_FLOOR_TARGET, /* maxFactor= */ 1)),
+                nowMicros);
         double maxCallRate = shards.getMaxCallRate();
         maxCallRateTokens.setRate(maxCallRate / 1e6, 1 + maxCallRate * MAX_CALL_RATE_BURST_SECONDS, nowMicros);
-    }
-
-    private static void updateRate(
-            AdmissionQueue queue, double relativeDelay, double maxFactor, double floorFactor, long nowMicros) {
-        queue.getLimit().updateRate(RateLimit.computeFactor(relativeDelay, maxFactor), floorFactor, nowMicros);
     }
 
     /** The event of a join or split has the state of every leg, so filling a conference costs the square of its size. */
@@ -238,7 +259,7 @@ public final class LoopAdmission {
     }
 
     private void updateDelay(long nowMicros, long elapsedMicros) {
-        if (!node.isSaturated() && !calls.isOverloaded(nowMicros)) {
+        if (!node.isSaturated() && !calls.hasSurge(nowMicros)) {
             // A standing queue must not become the minimum.
             commitDelay.ageMinimum(elapsedMicros);
         }
@@ -249,7 +270,9 @@ public final class LoopAdmission {
             long previousMicros = delayMicros;
             delayMicros = previousMicros
                     + (long) (weight
-                            * (Math.min((double) excessMicros, MAX_DELAY * node.getOwnTargetMicros())
+                            * (Math.min(
+                                            (double) excessMicros,
+                                            node.getRoundAllowanceMicros() + MAX_DELAY * node.getOwnTargetMicros())
                                     - previousMicros));
             latencySumMicros = 0;
             latencyCount = 0;
@@ -257,6 +280,7 @@ public final class LoopAdmission {
         } else if (nowMicros - sampleMicros > DELAY_LIFETIME_MICROS) {
             delayMicros = 0;
         }
+        lastingDelayMicros += (delayMicros - lastingDelayMicros) * Math.min(1, elapsedMicros / LASTING_DELAY_MICROS);
     }
 
     private void runAttempts() {
@@ -282,7 +306,9 @@ public final class LoopAdmission {
 
         @Override
         public @Nullable Problem checkQuota(String tenant, long nowMicros) {
-            return maxCallRateTokens.countTokens(nowMicros) < 1 ? CALL_REFUSAL : leases.checkLimits(tenant, /* createsCall= */ true, nowMicros);
+            return maxCallRateTokens.countTokens(nowMicros) < 1
+                    ? CALL_REFUSAL
+                    : leases.checkLimits(tenant, /* createsCall= */ true, nowMicros);
         }
     }
 

@@ -1,20 +1,20 @@
 package io.callswitch.shard.admission;
 
-import io.callswitch.protocol.Tenants;
-import io.callswitch.runtime.Network;
-import io.callswitch.shard.tenant.NodeLeases;
 import io.callswitch.protocol.ClusterView;
 import io.callswitch.protocol.Sites;
+import io.callswitch.protocol.Tenants;
 import io.callswitch.protocol.proto.ClusterNode;
 import io.callswitch.protocol.proto.Role;
 import io.callswitch.replication.Replication;
 import io.callswitch.runtime.Environment;
 import io.callswitch.runtime.Metrics;
+import io.callswitch.runtime.Network;
 import io.callswitch.runtime.Scheduler;
 import io.callswitch.shard.ShardSettings;
-import java.util.ArrayList;
+import io.callswitch.shard.tenant.NodeLeases;
 import java.util.List;
 import java.util.LongSummaryStatistics;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.LongAdder;
 
 /**
@@ -29,6 +29,9 @@ public final class NodeLoad {
     private static final double SATURATED_UTILIZATION = 0.85;
     /** Rounds get this long only while the threads would be nearly full with shorter ones. */
     private static final int SATURATED_ROUND_FACTOR = 4;
+
+    /** A commit takes most of a round even with no queue, so this part of a longer round is no delay. */
+    private static final double ROUND_ALLOWANCE = 0.8;
 
     // coldTargetFactor decays with both the events and the time since the first one, because a restart serves a backlog
     // at full speed.
@@ -46,7 +49,7 @@ public final class NodeLoad {
     private final DownstreamDelay downstream;
     private final NodeLeases leases;
     private final EntryThrottle throttle = new EntryThrottle();
-    private final List<LoopAdmission> loops = new ArrayList<>();
+    private final List<LoopAdmission> loops = new CopyOnWriteArrayList<>();
     private long sampleMicros;
     private long busyMicros;
     private final LongAdder eventCount = new LongAdder();
@@ -54,6 +57,7 @@ public final class NodeLoad {
     private volatile long trafficMicros;
     private volatile boolean idle;
     private volatile boolean saturated;
+    private volatile long roundAllowanceMicros;
     private volatile long quorumRoundTripMicros;
     private volatile long maxRoundTripMicros;
 
@@ -66,7 +70,10 @@ public final class NodeLoad {
         downstream = new DownstreamDelay(environment, replication, cluster);
         Network network = environment.network();
         leases = new NodeLeases(
-                environment, replication, cluster, (nodeId, message) -> network.send(nodeId, DownstreamDelay.CHANNEL, message));
+                environment,
+                replication,
+                cluster,
+                (nodeId, message) -> network.send(nodeId, DownstreamDelay.CHANNEL, message));
         network.registerReceiver(DownstreamDelay.CHANNEL, (senderId, message) -> {
             downstream.handleReport(senderId, message);
             leases.handleMessage(senderId, message);
@@ -89,7 +96,8 @@ public final class NodeLoad {
                 List.of("tenant"),
                 samples -> cluster.getTenants()
                         .keySet()
-                        .forEach(tenant -> samples.add((double) throttle.getRefusalCount(tenant), Tenants.formatId(tenant))));
+                        .forEach(tenant ->
+                                samples.add((double) throttle.getRefusalCount(tenant), Tenants.formatId(tenant))));
         metrics.registerGauge(
                 "queueing_delay_seconds",
                 "How much longer than necessary this node's commits take, or its events take to be delivered.",
@@ -123,6 +131,8 @@ public final class NodeLoad {
                 || (scheduler.getChildThreadCount() > 0
                         && scheduler.getRoundIntervalMicros() / SATURATED_ROUND_FACTOR
                                 >= Math.max(1, scheduler.getMinRoundIntervalMicros()));
+        roundAllowanceMicros =
+                (long) (ROUND_ALLOWANCE * (scheduler.getRoundIntervalMicros() - scheduler.getMinRoundIntervalMicros()));
         long previousTrafficMicros = trafficMicros;
         trafficMicros = previousTrafficMicros + (eventCount.sum() > 0 ? nowMicros - sampleMicros : 0);
         sampleMicros = nowMicros;
@@ -146,6 +156,13 @@ public final class NodeLoad {
         loops.add(loop);
     }
 
+    LoopAdmission.Baselines sumBaselines() {
+        return loops.stream()
+                .map(LoopAdmission::getBaselines)
+                .reduce(LoopAdmission.Baselines::add)
+                .orElseThrow();
+    }
+
     void countEvents(int count) {
         eventCount.add(count);
     }
@@ -159,6 +176,19 @@ public final class NodeLoad {
     /** Returns the target for this node's own commits. */
     double getOwnTargetMicros() {
         return getTargetMicros() * (idle ? IDLE_TARGET_FACTOR : 1);
+    }
+
+    /** Returns a loop's queueing delay as a multiple of its target. */
+    double getRelativeOwnDelay(long delayMicros) {
+        return Math.max(0, delayMicros - roundAllowanceMicros) / getOwnTargetMicros();
+    }
+
+    long getRoundAllowanceMicros() {
+        return roundAllowanceMicros;
+    }
+
+    boolean isIdle() {
+        return idle;
     }
 
     boolean isSaturated() {
@@ -180,7 +210,8 @@ public final class NodeLoad {
 
     /** The loss of a site lengthens an event's path by up to one round trip. */
     private double toRelativeDelay(long downstreamMicros) {
-        return Math.max(0, downstreamMicros - maxRoundTripMicros) / (DOWNSTREAM_TARGET * getTargetMicros());
+        return Math.max(0, downstreamMicros - maxRoundTripMicros - roundAllowanceMicros)
+                / (DOWNSTREAM_TARGET * getTargetMicros());
     }
 
     private long countCallRefusals() {

@@ -60,22 +60,28 @@ final class RateLimit {
         }
     }
 
+    double getBaselineRate() {
+        return baselineRate;
+    }
+
     /**
-     * Follows a change of the owned shards. The baseline is that of each shard, and a new shard brings a credit for the requests that have
-     * waited for its owner: at least {@code minCreditCount}, since a new process has no baseline.
+     * Follows a gain of {@code shardCount} shards, or a loss if that is negative. Each has the baseline {@code shardRate}, and a credit for the
+     * requests that have waited for its new owner: at least {@code minCreditCount}, since a new process has no baseline.
      */
-    void changeShardCount(int previousCount, int count, int minCreditCount, long nowMicros) {
-        double shardRate = previousCount == 0 ? 0 : baselineRate / previousCount;
-        baselineRate += shardRate * (count - previousCount);
-        double addedCount = (count - previousCount) * (minCreditCount + shardRate * CREDIT_SECONDS);
+    void addShards(int shardCount, double shardRate, int minCreditCount, long nowMicros) {
+        if (shardRate > 0) {
+            assumeFullHistory();
+            baselineRate = Math.max(0, baselineRate + shardRate * shardCount);
+        }
+        double addedCount = shardCount * (minCreditCount + shardRate * CREDIT_SECONDS);
         creditCount = Math.max(0, (hasCredit(nowMicros) ? creditCount : 0) + addedCount);
-        if (count > previousCount) {
+        if (shardCount > 0) {
             creditEndMicros = nowMicros + CREDIT_LIFETIME_MICROS;
         }
     }
 
-    /** Makes the baseline start at 0, instead of at the mean since the first admission. */
-    void assumeIdleHistory() {
+    /** Makes the baseline start at its present value, instead of at the mean since the first admission. */
+    void assumeFullHistory() {
         baselineAgeSeconds = BASELINE_SECONDS;
     }
 

@@ -10,14 +10,17 @@ import org.jspecify.annotations.Nullable;
  * to the same call could already be on their way, and would overtake its repeat. Backpressure on the sender bounds the queue instead.
  */
 final class WaitingActions implements WaitingAttempts {
-    private final long maxDelayMicros;
+    private static final long MAX_DELAY_MICROS = 100_000;
+    /** A flood queues this many long before the first is late. */
+    private static final int MAX_LENGTH = 256;
+
+    private final boolean slowsSender;
     private final ArrayDeque<Waiter> waiters = new ArrayDeque<>(0);
 
     private record Waiter(Attempt attempt, long arrivalMicros) {}
 
-    /** After a wait of {@code maxDelayMicros}, each further attempt slows its sender. */
-    WaitingActions(long maxDelayMicros) {
-        this.maxDelayMicros = maxDelayMicros;
+    WaitingActions(boolean slowsSender) {
+        this.slowsSender = slowsSender;
     }
 
     @Override
@@ -27,7 +30,7 @@ final class WaitingActions implements WaitingAttempts {
 
     @Override
     public void addAttempt(Attempt attempt, long nowMicros) {
-        if (isLate(nowMicros)) {
+        if (slowsSender && (waiters.size() >= MAX_LENGTH || isLate(nowMicros))) {
             attempt.sendBackpressure();
         }
         waiters.addLast(new Waiter(attempt, nowMicros));
@@ -44,6 +47,6 @@ final class WaitingActions implements WaitingAttempts {
     }
 
     private boolean isLate(long nowMicros) {
-        return !waiters.isEmpty() && nowMicros - waiters.getFirst().arrivalMicros() >= maxDelayMicros;
+        return !waiters.isEmpty() && nowMicros - waiters.getFirst().arrivalMicros() >= MAX_DELAY_MICROS;
     }
 }

@@ -13,7 +13,7 @@ interface WaitingAttempts {
     Attempt removeNextAttempt();
 
     /**
-     * Returns whether an attempt has waited for so long that the sender's excess is lasting.
+     * Applies the timeouts, and returns whether the queue shows a surge of its sender.
      *
      * @param quotaRefusal null, unless the attempts wait for a fixed limit instead of the load
      */

@@ -26,6 +26,11 @@ final class WaitingCreations implements WaitingAttempts {
     /** Long enough for a lease from another site. */
     private static final long QUOTA_TIMEOUT_MICROS = 200_000;
 
+    /** Chance alone does not queue this many behind a reservation. */
+    private static final int SURGE_LENGTH = 16;
+    /** The time after a refusal for which the shorter timeouts apply. */
+    private static final long OVERLOAD_MICROS = 1_000_000;
+
     private final Refusals refusals;
     private final ArrayDeque<Waiter> firstAttempts = new ArrayDeque<>(0);
     private final PriorityQueue<Waiter> retries =
@@ -102,9 +107,9 @@ final class WaitingCreations implements WaitingAttempts {
             expired.forEach(waiter -> refusals.refuseWaiter(waiter, refusal));
         }
         if (getLength() == previousLength) {
-            return false;
+            return previousLength >= SURGE_LENGTH;
         }
-        overloadEndMicros = nowMicros + AdmissionQueue.OVERLOAD_MICROS;
+        overloadEndMicros = nowMicros + OVERLOAD_MICROS;
         return true;
     }
 }

@@ -1,15 +1,15 @@
 package io.callswitch.shard.owner;
 
+import com.google.protobuf.ByteString;
 import io.callswitch.protocol.proto.Event;
 import io.callswitch.protocol.wire.WireReader;
-import com.google.protobuf.ByteString;
-import io.callswitch.shard.tenant.LoopLeases;
 import io.callswitch.replication.LeaderView;
 import io.callswitch.runtime.CycleEndTask;
 import io.callswitch.runtime.Environment;
 import io.callswitch.runtime.LatencyHistogram;
 import io.callswitch.runtime.Metrics;
 import io.callswitch.shard.admission.LoopAdmission;
+import io.callswitch.shard.tenant.LoopLeases;
 import java.util.Locale;
 
 /** Counts the paths that a loop's shard owners take, and times their commits. */
@@ -28,8 +28,12 @@ public final class OwnerCounters {
     private int unrecordedEventCount;
 
     public OwnerCounters(
-            Environment environment, LeaderView replication, LatencyHistogram commitLatency, LoopAdmission admission, LoopLeases leases) {
- this.leases = leases;
+            Environment environment,
+            LeaderView replication,
+            LatencyHistogram commitLatency,
+            LoopAdmission admission,
+            LoopLeases leases) {
+        this.leases = leases;
         this.admission = admission;
         this.commitLatency = commitLatency;
         this.replication = replication;

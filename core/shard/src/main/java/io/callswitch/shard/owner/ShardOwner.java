@@ -1,6 +1,5 @@
 package io.callswitch.shard.owner;
 
-import java.util.Map;
 import com.google.protobuf.ByteString;
 import io.callswitch.calls.Commands;
 import io.callswitch.calls.Transition;
@@ -51,6 +50,7 @@ import io.callswitch.shard.state.JoinStep;
 import io.callswitch.shard.state.ShardState;
 import io.callswitch.shard.state.WireChange;
 import io.callswitch.shard.state.WireEntry;
+import java.util.Map;
 import java.util.function.Consumer;
 
 /** Everything that a shard's leader does during one epoch. None of its state outlives that epoch. */

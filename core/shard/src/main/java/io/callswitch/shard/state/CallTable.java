@@ -1,18 +1,18 @@
 package io.callswitch.shard.state;
 
-import io.callswitch.protocol.Tenants;
-import java.util.HashMap;
-import java.util.Map;
 import com.google.protobuf.ByteString;
 import io.callswitch.calls.WireCall;
 import io.callswitch.protocol.CallIds;
+import io.callswitch.protocol.Tenants;
 import io.callswitch.protocol.wire.WireReader;
 import io.callswitch.shard.proto.ShardSnapshot;
 import io.callswitch.shard.proto.StoredConference;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -78,7 +78,8 @@ public final class CallTable {
         Map<String, Integer> counts = new HashMap<>(activeCountsByTenant);
         counts.put(
                 Tenants.DEFAULT,
-                activeCalls.size() - counts.values().stream().mapToInt(Integer::intValue).sum());
+                activeCalls.size()
+                        - counts.values().stream().mapToInt(Integer::intValue).sum());
         return counts;
     }
 
@@ -309,7 +310,8 @@ public final class CallTable {
 
     /** A call has no state until its first change, and no patch changes its tenant. */
     private void countActiveCall(CallRecord call, int sign) {
-        String tenant = call.isActive() && call.getSizeBytes() > 0 ? call.wrapState().getTenant() : Tenants.DEFAULT;
+        String tenant =
+                call.isActive() && call.getSizeBytes() > 0 ? call.wrapState().getTenant() : Tenants.DEFAULT;
         if (!tenant.isEmpty()) {
             activeCountsByTenant.merge(tenant, sign, (count, added) -> count + added == 0 ? null : count + added);
         }

@@ -54,7 +54,9 @@ final class LeaseAllocator {
     /** Frees the leases of the nodes that no longer report. */
     void removeExpiredReports(long nowMicros) {
         for (Tenant tenant : tenants.values()) {
-            tenant.reportsByNodeId.values().removeIf(report -> nowMicros - report.timeMicros() > REPORT_LIFETIME_MICROS);
+            tenant.reportsByNodeId
+                    .values()
+                    .removeIf(report -> nowMicros - report.timeMicros() > REPORT_LIFETIME_MICROS);
             List.of(tenant.calls, tenant.newCalls, tenant.eventBytes)
                     .forEach(leases -> leases.byNodeId.keySet().retainAll(tenant.reportsByNodeId.keySet()));
         }
@@ -124,7 +126,9 @@ final class LeaseAllocator {
             tokens.setRate(ratePerSecond / 1e6, Math.min(1, ratePerSecond) + ratePerSecond * BURST_SECONDS, nowMicros);
             Lease previous = byNodeId.get(nodeId);
             // The total of a restarted node starts at 0.
-            long usedCount = previous == null ? 0 : Math.max(0, usage.getTotal() - previous.usage().getTotal());
+            long usedCount = previous == null
+                    ? 0
+                    : Math.max(0, usage.getTotal() - previous.usage().getTotal());
             double maxCount = Math.max(0, tokens.countTokens(nowMicros) + ratePerSecond * MAX_DEBT_SECONDS);
             tokens.takeTokens(Math.min((double) usedCount, maxCount), nowMicros);
             return tokens.countTokens(nowMicros);
@@ -139,8 +143,10 @@ final class LeaseAllocator {
                 freeCount -= (double) other.heldCount();
                 totalWaitingCount += (double) other.usage().getWaiting();
             }
-            // At the limit, the nodes share in proportion to their waiting requests, and none holds anything in advance.
-            double waitingShare = Math.ceil(usage.getWaiting() * Math.min(1, headroom / Math.max(1, totalWaitingCount)));
+            // At the limit, the nodes share in proportion to their waiting requests, and none holds anything in
+            // advance.
+            double waitingShare =
+                    Math.ceil(usage.getWaiting() * Math.min(1, headroom / Math.max(1, totalWaitingCount)));
             double spareCount = Math.max(0, headroom - totalWaitingCount) / 2;
             double advanceCount = Math.min(spareCount, usage.getRecent() + spareCount / (byNodeId.size() + 1));
             long grantedCount = (long) Math.max(0, Math.min(freeCount, waitingShare + advanceCount));

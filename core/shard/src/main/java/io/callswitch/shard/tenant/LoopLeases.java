@@ -7,7 +7,7 @@ import io.callswitch.protocol.Trunks;
 import io.callswitch.shard.routing.Attempt;
 import io.callswitch.shard.routing.Reply;
 import io.callswitch.shard.routing.ShardRequest;
-import java.util.IdentityHashMap;
+import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -17,7 +17,7 @@ public final class LoopLeases {
     private final ClusterView cluster;
     private final int loopIndex;
     /** The creations that were answered since the last {@link #setCallCounts}. */
-    private final Map<TenantLeases, Integer> startedCounts = new IdentityHashMap<>();
+    private final Map<TenantLeases, Integer> startedCounts = new HashMap<>();
 
     public LoopLeases(NodeLeases node, ClusterView cluster) {
         this.node = node;
@@ -26,7 +26,7 @@ public final class LoopLeases {
     }
 
     public boolean hasTenants() {
-        return !cluster.getTenants().isEmpty();
+        return cluster.hasTenants();
     }
 
     /**
@@ -53,7 +53,10 @@ public final class LoopLeases {
         return createsCall
                 ? new TrackedAttempt(attempt, leases, /* callCount= */ 1, /* bytes= */ 0)
                 : new TrackedAttempt(
-                        attempt, leases, /* callCount= */ 0, attempt.getRequest().estimateSizeBytes());
+                        attempt,
+                        leases,
+                        /* callCount= */ 0,
+                        attempt.getRequest().estimateSizeBytes());
     }
 
     public void onAdmitted(Attempt attempt, long nowMicros) {

@@ -150,7 +150,8 @@ final class TenantLeases {
     }
 
     private boolean hasBlockedRequest(long nowMicros) {
-        return (waitingCallCount > 0 && checkCreation(nowMicros) != null) || (waitingBytes > 0 && lacksBytes(nowMicros));
+        return (waitingCallCount > 0 && checkCreation(nowMicros) != null)
+                || (waitingBytes > 0 && lacksBytes(nowMicros));
     }
 
     private boolean lacksBytes(long nowMicros) {

@@ -18,6 +18,7 @@ final class CommandWindow {
     private final LongSupplier queuedCount;
     private long previousQueuedCount;
     private long updateMicros;
+    private long nextDecreaseMicros = Long.MIN_VALUE;
     private double size = MAX_SIZE;
 
     /** {@code queuedCount} rises with each request of the application that an owner reports as queued. */
@@ -34,16 +35,14 @@ final class CommandWindow {
     /** {@code pendingCount} is the number of unanswered messages. */
     void updateSize(int pendingCount, long nowMicros) {
         long elapsedMicros = nowMicros - updateMicros;
-        if (elapsedMicros < DECREASE_INTERVAL_MICROS) {
-            return;
-        }
         updateMicros = nowMicros;
         long count = queuedCount.getAsLong();
         // After an idle period, the reports are outdated.
-        if (count > previousQueuedCount && elapsedMicros < DOUBLING_MICROS) {
-            size = Math.max(MIN_SIZE, Math.min(size, pendingCount) / 2);
-        } else {
+        if (count == previousQueuedCount || elapsedMicros >= DOUBLING_MICROS) {
             size = Math.min(MAX_SIZE, size * Math.pow(2, (double) elapsedMicros / DOUBLING_MICROS));
+        } else if (nowMicros >= nextDecreaseMicros) {
+            nextDecreaseMicros = nowMicros + DECREASE_INTERVAL_MICROS;
+            size = Math.max(MIN_SIZE, Math.min(size, pendingCount) / 2);
         }
         previousQueuedCount = count;
     }
