@@ -11,9 +11,12 @@ import java.util.function.Consumer;
 /** Reads synced entries on a worker, with one read for records that lie close together. */
 final class EntryReader {
     private static final int MAX_GAP_BYTES = 4096;
+    /** A group whose entries form spans of this length has most of the log to itself, and its reads are large anyway. */
+    private static final int MIN_UNPREFETCHED_SPAN = 16;
 
     private final Disk disk;
     private final Worker worker;
+    private final WalPrefetcher prefetcher = new WalPrefetcher();
     private long readEntryCount;
 
     EntryReader(Disk disk, Worker worker) {
@@ -35,8 +38,12 @@ final class EntryReader {
         List<EntryRecord> entries = new ArrayList<>(pointers.size());
         try (var segmentFile = new WalSegmentFile<>(disk, disk::openFile, DiskFile::close)) {
             while (entries.size() < pointers.size()) {
-                List<EntryPointer> span = selectSpan(pointers.subList(entries.size(), pointers.size()));
+                List<EntryPointer> remaining = pointers.subList(entries.size(), pointers.size());
+                List<EntryPointer> span = selectSpan(remaining);
                 long start = span.getFirst().location();
+                if (span.size() < MIN_UNPREFETCHED_SPAN) {
+                    prefetcher.prefetchRegion(segmentFile.openSegment(start), remaining);
+                }
                 ByteBuffer bytes = ByteBuffer.allocate((int) (getEnd(span.getLast()) - start));
                 DiskIo.readFully(segmentFile.openSegment(start), Locations.getOffset(start), bytes);
                 for (EntryPointer pointer : span) {
