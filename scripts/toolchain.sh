@@ -44,9 +44,9 @@ select_jdk() {
 print_generator_options() {
   local heap_gib=$(($(getconf _NPROCESSORS_ONLN) / 2)) free_percent=45
   heap_gib=$((heap_gib < 5 ? 5 : heap_gib > 16 ? 16 : heap_gib))
-  # Each collection scans every live call, so a high rate needs fewer of them. Compressed pointers end at 32 GiB.
+  # Each collection scans every live call, so a high rate needs fewer of them. From 30 GiB on, pointers are not compressed.
   if [[ $* =~ --scale[=\ ]([0-9]+) ]] && ((10#${BASH_REMATCH[1]} > 4)); then
-    heap_gib=$((2 * heap_gib - 1)) free_percent=30
+    heap_gib=$((heap_gib > 14 ? 29 : 2 * heap_gib)) free_percent=30
   fi
   local collector="ShenandoahGC -XX:ShenandoahGCMode=generational -XX:+UnlockExperimentalVMOptions"
   collector+=" -XX:ShenandoahGenerationalMaxTenuringAge=1 -XX:ShenandoahControlIntervalMin=10"

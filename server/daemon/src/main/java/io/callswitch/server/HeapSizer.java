@@ -1,6 +1,7 @@
 package io.callswitch.server;
 
 import com.sun.management.GarbageCollectionNotificationInfo;
+import com.sun.management.GcInfo;
 import com.sun.management.HotSpotDiagnosticMXBean;
 import com.sun.management.ThreadMXBean;
 import java.lang.management.ManagementFactory;
@@ -20,8 +21,10 @@ final class HeapSizer {
     /** The headroom lasts this long at the recent allocation rate. A busy node would otherwise collect without a pause. */
     private static final long CYCLE_INTERVAL_SECONDS = 6;
 
-    /** More would save under a tenth of a core, and a virtual machine takes about 5 s to touch each new GiB. */
-    private static final long MAX_HEADROOM_BYTES = 2L << 30;
+    /** A virtual machine takes about 5 s to touch each new GiB, so the headroom exceeds this only to keep the cycles apart. */
+    private static final long LARGE_HEADROOM_BYTES = 2L << 30;
+    /** A large headroom lasts for this many times the duration of a minor cycle, which grows with a backlog. */
+    private static final long CYCLE_INTERVALS_PER_DURATION = 8;
     /** The heap grows by this much a cycle at most, into memory that {@link HeapPages} has prepared. */
     private static final long MAX_GROWTH_BYTES = 512L << 20;
     /** A smaller heap grows by page faults, so that a start or an idle node prepares nothing. */
@@ -34,7 +37,9 @@ final class HeapSizer {
     private long sampleNanos = System.nanoTime();
     private long sampledBytes = threads.getTotalThreadAllocatedBytes();
     private long allocatedBytesPerSecond;
-    private long retainedBytes;
+    private long oldRetainedBytes;
+    private long survivorBytes;
+    private long minorCycleMillis;
     private long softMaxBytes;
     private int warmUpCycleCount;
     /** The notifications of earlier cycles wait in a queue during a major one, and then show garbage that it has collected. */
@@ -61,14 +66,17 @@ final class HeapSizer {
     }
 
     /** The headroom for {@code allocatedBytesPerSecond} takes at most a quarter of {@code maxHeapBytes}. */
-    static long computeHeapBytes(long retainedBytes, long allocatedBytesPerSecond, long maxHeapBytes) {
-        long allocationBytes = Math.min(
-                CYCLE_INTERVAL_SECONDS * allocatedBytesPerSecond, Math.min(MAX_HEADROOM_BYTES, maxHeapBytes / 4));
+    static long computeHeapBytes(
+            long retainedBytes, long allocatedBytesPerSecond, long minorCycleMillis, long maxHeapBytes) {
+        long limitBytes = Math.max(
+                LARGE_HEADROOM_BYTES, CYCLE_INTERVALS_PER_DURATION * allocatedBytesPerSecond * minorCycleMillis / 1000);
+        long allocationBytes =
+                Math.min(CYCLE_INTERVAL_SECONDS * allocatedBytesPerSecond, Math.min(limitBytes, maxHeapBytes / 4));
         return retainedBytes * 3 / 2 + Math.max(MIN_HEADROOM_BYTES, allocationBytes);
     }
 
-    /** Returns the allocation rate since the previous sample, unless that is too recent to give one. */
-    private long sampleAllocationRate() {
+    /** Takes the allocation rate since the previous sample, unless that is too recent to give one. */
+    private void sampleAllocationRate() {
         long nowNanos = System.nanoTime();
         double seconds = (nowNanos - sampleNanos) / 1e9;
         if (seconds >= 1) {
@@ -77,7 +85,6 @@ final class HeapSizer {
             sampledBytes = totalBytes;
             sampleNanos = nowNanos;
         }
-        return allocatedBytesPerSecond;
     }
 
     private synchronized void handleCycle(Notification notification, boolean major) {
@@ -86,25 +93,38 @@ final class HeapSizer {
             warmUpCycleCount++;
         }
 
-        // The young generation is mostly what was allocated during the cycle, and a minor cycle leaves the old one's
-        // garbage.
-        long oldBytes = Objects.requireNonNull(
-                        cycle.getGcInfo().getMemoryUsageAfterGc().get("ZGC Old Generation"))
-                .getUsed();
-        retainedBytes = major ? oldBytes : Math.min(retainedBytes, oldBytes);
+        sampleAllocationRate();
+        GcInfo info = cycle.getGcInfo();
+        long oldBytes = getUsedBytes(info, "ZGC Old Generation");
+        // A minor cycle leaves the old generation's garbage, which must not count as retained.
+        oldRetainedBytes = major ? oldBytes : Math.min(oldRetainedBytes, oldBytes);
+        if (!major) {
+            minorCycleMillis = info.getDuration();
+            long newBytes = allocatedBytesPerSecond * minorCycleMillis / 1000;
+            survivorBytes = Math.max(0, getUsedBytes(info, "ZGC Young Generation") - newBytes);
+        }
         resizeHeap();
-        if (oldBytes > (retainedBytes + softMaxBytes) / 2 && cycle.getGcInfo().getStartTime() >= lastMajorEndMillis) {
+
+        if (oldBytes > (oldRetainedBytes + softMaxBytes) / 2 && info.getStartTime() >= lastMajorEndMillis) {
             // Under ZGC this is a concurrent major cycle, and blocks only the notification thread.
             System.gc();
             lastMajorEndMillis = ManagementFactory.getRuntimeMXBean().getUptime();
         }
     }
 
+    private static long getUsedBytes(GcInfo info, String poolName) {
+        return Objects.requireNonNull(info.getMemoryUsageAfterGc().get(poolName))
+                .getUsed();
+    }
+
     private synchronized void resizeHeap() {
         var heap = ManagementFactory.getMemoryMXBean().getHeapMemoryUsage();
         long minBytes = warmUpCycleCount < WARM_UP_CYCLE_COUNT ? 0 : heap.getInit();
         long heapBytes = Math.clamp(
-                computeHeapBytes(retainedBytes, sampleAllocationRate(), heap.getMax()), minBytes, heap.getMax());
+                computeHeapBytes(
+                        oldRetainedBytes + survivorBytes, allocatedBytesPerSecond, minorCycleMillis, heap.getMax()),
+                minBytes,
+                heap.getMax());
         long currentBytes = Math.max(softMaxBytes, heap.getCommitted());
         heapBytes = Math.min(heapBytes, currentBytes + MAX_GROWTH_BYTES);
         if (heapBytes > currentBytes && heapBytes > MIN_PREPARED_HEAP_BYTES) {
