@@ -47,6 +47,8 @@ export interface ClientOptions {
   urls: readonly string[];
   /** The application's bearer token. */
   token: string;
+  /** The tenant as which an operator acts, or `*` for all. That needs the scope `admin` or a token of all tenants. */
+  tenant?: string;
   /** The site in which the application runs. The client prefers that site's URLs and shards, and uses others while they fail. */
   site?: string;
   /** The nodes for commands, signals and `getCall`, which may be switch nodes. The default is `urls`. */
@@ -81,9 +83,12 @@ export class CallswitchClient {
   #closed = false;
 
   constructor(options: ClientOptions) {
-    const { token, site, commandTransport = "http", requestTimeoutMs = 30_000, attemptTimeoutMs } = options;
+    const { token, tenant, site, commandTransport = "http", requestTimeoutMs = 30_000, attemptTimeoutMs } = options;
     if (typeof token !== "string" || !/^[!-~]+$/.test(token)) {
       throw new TypeError("token must be a non-empty string of printable ASCII characters with no whitespace");
+    }
+    if (tenant !== undefined && (typeof tenant !== "string" || !/^[!-~]+$/.test(tenant))) {
+      throw new TypeError("tenant must be a non-empty string of printable ASCII characters with no whitespace");
     }
     if (site !== undefined && (typeof site !== "string" || site.trim() === "")) {
       throw new TypeError("site must be a string that is not blank");
@@ -94,7 +99,8 @@ export class CallswitchClient {
     }
     this.#gateways = new Endpoints(options.urls);
     this.#commandNodes = new Endpoints(options.commandUrls ?? options.urls);
-    this.#requests = new Requests({ authorization: `Bearer ${token}` }, requestTimeoutMs, attemptTimeoutMs);
+    const headers = { authorization: `Bearer ${token}`, ...(tenant !== undefined && { "callswitch-tenant": tenant }) };
+    this.#requests = new Requests(headers, requestTimeoutMs, attemptTimeoutMs);
     this.#creationShards = new CreationShards(this.#requests, this.#commandNodes, site?.trim());
     if (site !== undefined) {
       for (const endpoints of [this.#gateways, this.#commandNodes]) locateSite(this.#requests, endpoints, site.trim());

@@ -42,6 +42,7 @@ class Client:
 
     `urls` are those of gateways or of a load balancer. `command_urls` may also name switch nodes, so that commands work
     while every gateway is down. The client prefers the URLs and shards of `site`. `defaults` apply to each request.
+    With the scope `admin` or a token of all tenants, the client acts as `tenant`, or as all if that is `*`.
     """
 
     def __init__(
@@ -51,16 +52,19 @@ class Client:
         *,
         command_urls: Sequence[str] | None = None,
         site: str | None = None,
+        tenant: str | None = None,
         ssl_context: ssl.SSLContext | None = None,
         **defaults: Unpack[RequestOptions],
     ) -> None:
         if not isinstance(token, str) or not re.fullmatch(r"[!-~]+", token):
             raise ValueError("token must be a non-empty string of printable ASCII characters with no whitespace")
+        if tenant is not None and not re.fullmatch(r"[!-~]+", tenant):
+            raise ValueError("tenant must be a non-empty string of printable ASCII characters with no whitespace")
         if site is not None and not (site := site.strip()):
             raise ValueError("site must not be blank")
         self._gateways = Endpoints(urls)
         self._command_nodes = self._gateways if command_urls is None else Endpoints(command_urls)
-        self._requests = Requests(ConnectionPool(token, ssl_context), defaults)
+        self._requests = Requests(ConnectionPool(token, ssl_context, tenant), defaults)
         self._creation_shards = CreationShards(self._requests, self._command_nodes, site)
         self._consumers: set[Consumer] = set()
         self._pending_count = 0

@@ -85,8 +85,9 @@ class Attempt:
 class ConnectionPool:
     """Sends one request at a time on each connection, and follows no redirect."""
 
-    def __init__(self, token: str, ssl_context: ssl.SSLContext | None) -> None:
+    def __init__(self, token: str, ssl_context: ssl.SSLContext | None, tenant: str | None = None) -> None:
         self._token = token
+        self._tenant_headers = {} if tenant is None else {"callswitch-tenant": tenant}
         self._ssl_context = ssl_context
         self._idle_by_url: dict[str, list[tuple[asyncio.StreamReader, asyncio.StreamWriter, float]]] = {}
 
@@ -100,6 +101,7 @@ class ConnectionPool:
             "host": parts.netloc,
             "authorization": f"Bearer {self._token}",
             "content-length": len(body),
+            **self._tenant_headers,
             **headers,
         }
         lines = [f"{method} {parts.path}{path} HTTP/1.1", *(f"{name}: {value}" for name, value in fields.items())]

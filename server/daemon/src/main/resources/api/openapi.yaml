@@ -7,7 +7,7 @@ info:
     Controls calls and delivers their events exactly once, in causal order. Only gateways serve the operations tagged
     `events` and `subscriptions`. `/asyncapi.json` describes the messages of streams and WebSockets. A token reaches
     only its tenant's calls, events and subscriptions. One with the scope `admin` or the tenant `*` acts as another tenant,
-    or as all, if the request has the query parameter `tenant`.
+    or as all, if the request has the query parameter `tenant` or the header `Callswitch-Tenant`.
 servers:
   - url: /
 tags:

@@ -3,6 +3,8 @@ live_calls: 1000
 agents: 100
 queues: 10
 companies: 0
+company_tenants: false
+tenants: {}
 fill_seconds: 15
 warm_up_seconds: 20
 command_transport: websocket

@@ -1,9 +1,10 @@
-# An outsourcer with 40 client companies, whose calls are all transcribed. A company has ten queues, and each of its applications
+# An outsourcer with 40 client companies, each a tenant, whose calls are all transcribed. A company has ten queues, and each of its applications
 # reads one of them. For 15 s, a change of shift multiplies the transfers by ten.
 live_calls: 210000
 agents: 70000
 queues: 400
 companies: 40
+company_tenants: true
 fill_seconds: 30
 # The action tag takes 19 of these bytes, which leaves 150 for the text.
 payload: {mean_bytes: 169}

@@ -7,11 +7,13 @@ import io.callswitch.client.transport.Requests;
 import io.callswitch.client.transport.RetryPolicy;
 import io.netty.handler.codec.http.HttpMethod;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
 /** Operates a cluster, with a token that has the scope {@code admin}. Each result is the response's JSON. */
@@ -76,6 +78,11 @@ public final class Administration {
         return client.sendRequest("PUT", Paths.formatResource("trunks", name), null);
     }
 
+    /** Also lets only the calls of {@code tenant} use the trunk, or all if that is {@code *}. */
+    public CompletableFuture<JsonNode> addTrunk(String name, String tenant) {
+        return client.sendRequest("PUT", Paths.formatResource("trunks", name), Map.of("tenant", tenant));
+    }
+
     /** Forgets a trunk that has stopped for good. Its key stays valid. */
     public CompletableFuture<JsonNode> removeTrunk(String name) {
         return client.sendRequest("DELETE", Paths.formatResource("trunks", name), null);
@@ -91,11 +98,46 @@ public final class Administration {
         return sendChange(query -> client.sendRequest("PUT", path + query, Map.of("value", value)));
     }
 
+    public CompletableFuture<JsonNode> listTenants() {
+        return client.sendRequest("GET", "/v1/tenants", null);
+    }
+
+    public CompletableFuture<JsonNode> getTenant(String tenantId) {
+        return client.sendRequest("GET", Paths.formatResource("tenants", tenantId), null);
+    }
+
+    /** Creates a tenant, or replaces its whole definition. {@code definition} is the body of {@code PUT /v1/tenants/{id}}, such as {@code max_calls}. */
+    public CompletableFuture<JsonNode> putTenant(String tenantId, Map<String, ?> definition) {
+        String path = Paths.formatResource("tenants", tenantId);
+        return sendChange(query -> client.sendRequest("PUT", path + query, definition));
+    }
+
+    /** Creates a tenant, or changes some fields of its definition and keeps the others. A null value removes its field. */
+    public CompletableFuture<JsonNode> updateTenant(String tenantId, Map<String, @Nullable Object> changes) {
+        String path = Paths.formatResource("tenants", tenantId);
+        return sendChange(query -> listTenants().thenCompose(list -> {
+            Map<String, @Nullable Object> definition = new HashMap<>();
+            list.path("tenants")
+                    .valueStream()
+                    .filter(tenant -> tenant.path("id").asString().equals(tenantId))
+                    .forEach(tenant -> tenant.forEachEntry(definition::put));
+            definition.remove("id");
+            definition.putAll(changes);
+            return client.sendRequest("PUT", path + query, definition);
+        }));
+    }
+
+    /** Fails while the tenant has a token or a trunk. */
+    public CompletableFuture<JsonNode> deleteTenant(String tenantId) {
+        return sendChange(
+                query -> client.sendRequest("DELETE", Paths.formatResource("tenants", tenantId) + query, null));
+    }
+
     public CompletableFuture<JsonNode> listTokens() {
         return client.sendRequest("GET", "/v1/tokens", null);
     }
 
-    /** Creates a token. Only this response has its secret. */
+    /** Creates a token, of the {@linkplain ClientBuilder#tenant client's tenant} or else of {@code default}. Only this response has its secret. */
     public CompletableFuture<JsonNode> createToken(String application, List<String> scopes) {
         return createToken(application, scopes, TokenOptions.NONE);
     }

@@ -34,6 +34,7 @@ public final class ClientBuilder {
     private List<URI> nodeUrls = List.of();
     private List<URI> gatewayUrls = List.of();
     private String token = "";
+    private @Nullable String tenant;
     private @Nullable String site;
     private CommandTransport commandTransport = CommandTransport.HTTP;
     private Duration requestTimeout = Duration.ofSeconds(30);
@@ -72,6 +73,15 @@ public final class ClientBuilder {
     /** Sets the application's bearer token. */
     public ClientBuilder token(String token) {
         this.token = token;
+        return this;
+    }
+
+    /** Acts as {@code tenant}, or as all if it is {@code *}. That needs the scope {@code admin} or a token of all tenants. By default the token's own applies. */
+    public ClientBuilder tenant(String tenant) {
+        if (!tenant.matches("\\p{Graph}+")) {
+            throw new IllegalArgumentException("tenant must consist of visible ASCII characters");
+        }
+        this.tenant = tenant;
         return this;
     }
 
@@ -185,7 +195,7 @@ public final class ClientBuilder {
                 commandTransport,
                 Objects.requireNonNullElse(ownerRouting, nodeSelector == null),
                 site);
-        var connector = new Connector(channelClass, context, token);
+        var connector = new Connector(channelClass, context, token, tenant);
         if (eventLoops != null) {
             return new CallswitchClient(settings, connector, eventLoops, /* ownsEventLoops= */ false);
         }

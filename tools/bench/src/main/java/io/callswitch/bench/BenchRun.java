@@ -1,5 +1,6 @@
 package io.callswitch.bench;
 
+import io.callswitch.bench.cluster.RunTenants;
 import io.callswitch.bench.cluster.ServerMetrics;
 import io.callswitch.bench.cluster.SiteLinkMonitor;
 import io.callswitch.bench.cluster.TargetCluster;
@@ -71,6 +72,7 @@ final class BenchRun implements AutoCloseable {
                 cluster.getSwitchNodeIds().size(),
                 Objects.requireNonNullElse(options.durationSeconds(), TrafficPlan.sumPhaseSeconds(workload)),
                 options.partition());
+        RunTenants.putTenants(cluster.getClient(), workload, options.scale());
         consumers = new ConsumerFleet(cluster, plan, clock, checker, options.threadCount(), options.startTime());
         traffic = new Traffic(cluster, plan, clock, checker, options.threadCount(), options.seed());
         metrics = new ServerMetrics(cluster);

@@ -26,10 +26,12 @@ final class OfflineProbe implements AutoCloseable {
     private final RunClock clock;
     private final HttpClient client;
     private final Optional<String> callId;
+    private final String query;
 
     OfflineProbe(ClusterFile cluster, String nodeId, Traffic traffic, RunClock clock) {
         this.cluster = cluster;
         this.clock = clock;
+        query = traffic.hasTenants() ? "?tenant=*" : "";
         nodeUrl = cluster.getNode(nodeId).getUri();
         client = HttpClient.newBuilder()
                 .version(HttpClient.Version.HTTP_1_1)
@@ -54,7 +56,7 @@ final class OfflineProbe implements AutoCloseable {
         for (double elapsedSeconds = 0; elapsedSeconds < seconds; elapsedSeconds += INTERVAL_SECONDS) {
             clock.sleepUntil(startMicros + RunClock.toMicros(elapsedSeconds));
             if (callId.isPresent() && !offlineMicros.isDone()) {
-                var _ = fetchJson("/v1/calls/" + callId.get()).thenAccept(body -> {
+                var _ = fetchJson("/v1/calls/" + callId.get() + query).thenAccept(body -> {
                     if (body.path("status").asString("").equals("offline")) {
                         offlineMicros.complete(clock.getMicros() - startMicros);
                     }

@@ -102,6 +102,7 @@ final class CallLedger {
                 event.callId(),
                 event.sequence(),
                 event.type(),
+                event.tenant(),
                 subjects.size() == 1 ? List.of(subjects.getFirst()) : subjects,
                 event.isJoinOrSplit() ? event.data().sources() : List.of(),
                 event.isJoinOrSplit() ? event.data().targets() : List.of());
@@ -132,6 +133,7 @@ final class CallLedger {
     }
 
     private void advanceCall(CallModel call, Event event) {
+        checkTenant(call.lineage, event);
         boolean startsCall = event.type().equals("call.created") || event.type().equals("call.joined");
         if (event.sequence() != call.sequence + 1 || startsCall != (event.sequence() == 1)) {
             findings.report(Rule.SEQUENCE_MISMATCH, event + " follows sequence " + call.sequence);
@@ -194,7 +196,8 @@ final class CallLedger {
         checkLegsPreserved(source, event);
         var split = new CallModel.Split(source.activities, new HashSet<>());
         for (RelatedCall related : event.data().targets()) {
-            var lineage = new Lineage(related.callId(), related.interactionId(), List.of(source.lineage));
+            var lineage =
+                    new Lineage(event.tenant(), related.callId(), related.interactionId(), List.of(source.lineage));
             subjects.add(new Subject(lineage, related.agentIds(), related.queue()));
             var target = new CallModel(lineage, source.complete);
             target.legIds.addAll(related.legIds());
@@ -214,7 +217,8 @@ final class CallLedger {
     private CallModel supersedeSource(RelatedCall related, Event event) {
         CallModel source = liveCalls.findValue(related.callId());
         if (source == null) {
-            source = new CallModel(new Lineage(related.callId(), related.interactionId(), List.of()), false);
+            source = new CallModel(
+                    new Lineage(event.tenant(), related.callId(), related.interactionId(), List.of()), false);
             if (reportIfClosed(related.callId(), event) || !window.isComplete()) {
                 source.sequence = related.lastSequence();
             }
@@ -259,7 +263,16 @@ final class CallLedger {
         closedCalls.putValue(callId, status);
     }
 
-    private static Lineage createLineage(Event event, List<Lineage> parents) {
-        return new Lineage(event.callId(), event.interactionId(), parents);
+    private void checkTenant(Lineage call, Event event) {
+        if (!call.tenant.equals(event.tenant())) {
+            findings.report(
+                    Rule.TENANT_CHANGED,
+                    event + " of tenant " + event.tenant() + " continues a call of " + call.tenant);
+        }
+    }
+
+    private Lineage createLineage(Event event, List<Lineage> parents) {
+        parents.forEach(parent -> checkTenant(parent, event));
+        return new Lineage(event.tenant(), event.callId(), event.interactionId(), parents);
     }
 }

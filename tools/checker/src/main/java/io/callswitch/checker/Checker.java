@@ -165,7 +165,12 @@ public final class Checker {
 
     /** Records an attempt of a command, before it is sent. {@code requestId} is unique in the whole history. */
     public void recordCommand(String requestId, String type) {
-        var command = new Observation.Command(requestId, type);
+        recordCommand(requestId, type, EventFilter.ALL_TENANTS);
+    }
+
+    /** The same for a sender that may control only the calls of {@code tenant}. */
+    public void recordCommand(String requestId, String type, String tenant) {
+        var command = new Observation.Command(requestId, type, tenant);
         pipeline.submitInput(new Input.Client(command, List.of()));
     }
 
@@ -302,7 +307,8 @@ public final class Checker {
             throw new IllegalArgumentException("afterOffset " + afterOffset + " of " + consumerName + " is negative");
         }
         boolean filtered = partition != null || !filter.equals(EventFilter.ALL);
-        var stream = new StreamVerifier(consumerName, filtered, afterOffset, window, acknowledgments, findings);
+        var stream = new StreamVerifier(
+                consumerName, filter.tenant(), filtered, afterOffset, window, acknowledgments, findings);
         if (filtered) {
             stages.addFilteredStream(filter, partition, stream, afterOffset);
         }

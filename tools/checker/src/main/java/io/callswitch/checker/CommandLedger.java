@@ -73,9 +73,10 @@ final class CommandLedger {
         return pendingCommands.values().stream().anyMatch(command -> command.response != null);
     }
 
-    void addAttempt(String requestId, String type) {
+    void addAttempt(String requestId, String type, String tenant) {
         if (finishedOutcomes.getValue(requestId) == FinishedIds.ABSENT) {
-            pendingCommands.computeIfAbsent(requestId, _ -> new PendingCommand(++commandCount, type)).attemptCount++;
+            pendingCommands.computeIfAbsent(requestId, _ -> new PendingCommand(++commandCount, type, tenant))
+                    .attemptCount++;
         }
     }
 
@@ -107,6 +108,12 @@ final class CommandLedger {
         PendingCommand command = pendingCommands.get(requestId);
         if (command != null && command.result == null) {
             command.result = event;
+            if (!EventFilter.canAccess(command.tenant, event.tenant())) {
+                findings.report(
+                        Rule.FOREIGN_COMMAND_APPLIED,
+                        "request " + requestId + " of tenant " + command.tenant + " has the result " + event + " of "
+                                + event.tenant());
+            }
             if (!RESULT_TYPES.getOrDefault(command.type, List.of(event.type())).contains(event.type())) {
                 findings.report(Rule.RESULT_MISMATCH, command.type + " " + requestId + " has the result " + event);
             }
@@ -230,6 +237,7 @@ final class CommandLedger {
     private static final class PendingCommand {
         final long number;
         final String type;
+        final String tenant;
         int attemptCount;
         int refusalCount;
 
@@ -243,7 +251,8 @@ final class CommandLedger {
         @Nullable
         Event result;
 
-        PendingCommand(long number, String type) {
+        PendingCommand(long number, String type, String tenant) {
+            this.tenant = tenant;
             this.number = number;
             this.type = type;
         }

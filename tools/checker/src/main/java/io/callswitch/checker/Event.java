@@ -15,6 +15,7 @@ record Event(
         String owner,
         String type,
         String time,
+        String tenant,
         String interactionId,
         String legId,
         List<String> agentIds,

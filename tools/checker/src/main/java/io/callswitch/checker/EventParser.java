@@ -34,6 +34,7 @@ record EventParser(JsonReader reader) {
         String owner = null;
         String type = null;
         String time = null;
+        String tenant = "default";
         String interactionId = "";
         String legId = "";
         List<String> agentIds = List.of();
@@ -56,6 +57,7 @@ record EventParser(JsonReader reader) {
                 case "owner" -> owner = reader.readSymbol();
                 case "type" -> type = reader.readSymbol();
                 case "time" -> time = reader.readString();
+                case "tenant" -> tenant = reader.readSymbol();
                 case "interaction_id" -> interactionId = reader.readString();
                 case "leg_id" -> legId = reader.readString();
                 case "agent_ids" -> agentIds = readList(reader::readString);
@@ -78,6 +80,7 @@ record EventParser(JsonReader reader) {
                 owner,
                 type,
                 time,
+                tenant,
                 interactionId,
                 legId,
                 agentIds,

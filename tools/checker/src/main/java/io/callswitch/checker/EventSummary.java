@@ -12,6 +12,7 @@ record EventSummary(
         String callId,
         long sequence,
         String type,
+        String tenant,
         List<Subject> subjects,
         List<Event.RelatedCall> sources,
         List<Event.RelatedCall> targets) {

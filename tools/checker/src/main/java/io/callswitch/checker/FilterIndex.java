@@ -25,6 +25,8 @@ final class FilterIndex {
     private final Map<Integer, List<Registration>> unfilteredPartitionsByShard = new HashMap<>();
     private final Set<FilterKey> watchedLineageKeys = new HashSet<>();
 
+    private boolean hasTenantKeys;
+
     /** Registers {@code stream} until it is finished, and passes it the matches among {@code earlierEvents}. */
     void addStream(
             EventFilter filter,
@@ -43,7 +45,12 @@ final class FilterIndex {
                         createKeys(Field.TYPE, filter.types()))
                 .filter(keys -> !keys.isEmpty())
                 .toList();
-        var registration = new Registration(List.copyOf(fields.stream().skip(1).toList()), partition, stream);
+        if (fields.isEmpty() && !filter.tenant().equals(EventFilter.ALL_TENANTS)) {
+            fields = List.of(createKeys(Field.TENANT, List.of(filter.tenant())));
+            hasTenantKeys = true;
+        }
+        var registration = new Registration(
+                filter.tenant(), List.copyOf(fields.stream().skip(1).toList()), partition, stream);
         if (fields.isEmpty()) {
             unfilteredPartitions.removeIf(other -> other.stream.isFinished());
             unfilteredPartitions.add(registration);
@@ -74,6 +81,12 @@ final class FilterIndex {
                     unfilteredPartitionsByShard.computeIfAbsent(shard, this::selectUnfilteredPartitions)) {
                 registration.stream.expectOffset(event.offset());
             }
+        }
+        if (hasTenantKeys) {
+            dispatchKey(
+                    hashKey(Field.TENANT, event.tenant()),
+                    event,
+                    event.subjects().getFirst());
         }
         for (Subject subject : event.subjects()) {
             dispatchKey(hashKey(Field.TYPE, event.type()), event, subject);
@@ -107,6 +120,7 @@ final class FilterIndex {
     private List<FilterKey> listKeys(EventSummary event, Subject subject) {
         List<FilterKey> keys = new ArrayList<>();
         keys.add(new FilterKey(Field.TYPE, event.type()));
+        keys.add(new FilterKey(Field.TENANT, event.tenant()));
         keys.add(new FilterKey(Field.QUEUE, subject.queue()));
         for (String agentId : subject.agentIds()) {
             keys.add(new FilterKey(Field.AGENT_ID, agentId));
@@ -127,8 +141,14 @@ final class FilterIndex {
 
     /** A filter that is indexed by its first field. */
     private record Registration(
-            List<Set<FilterKey>> otherFields, @Nullable SubscriptionPartition partition, StreamVerifier stream) {
+            String tenant,
+            List<Set<FilterKey>> otherFields,
+            @Nullable SubscriptionPartition partition,
+            StreamVerifier stream) {
         void offerEvent(EventSummary event, List<FilterKey> keys) {
+            if (!EventFilter.canAccess(tenant, event.tenant())) {
+                return;
+            }
             for (Set<FilterKey> field : otherFields) {
                 if (Collections.disjoint(field, keys)) {
                     return;

@@ -8,6 +8,7 @@ record FilterKey(Field field, String value) {
         INTERACTION_ID,
         AGENT_ID,
         QUEUE,
-        TYPE
+        TYPE,
+        TENANT
     }
 }

@@ -58,7 +58,7 @@ public final class HistoryFile {
 
     private void replayObservation(Observation observation) {
         switch (observation) {
-            case Observation.Command line -> checker.recordCommand(line.requestId(), line.type());
+            case Observation.Command line -> checker.recordCommand(line.requestId(), line.type(), line.tenant());
             case Observation.Address line -> checker.recordAddress(line.requestId(), line.legId());
             case Observation.Response line ->
                 checker.recordResponse(

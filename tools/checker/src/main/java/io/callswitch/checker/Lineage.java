@@ -9,13 +9,15 @@ import java.util.Set;
 
 /** A call and its ancestors. It is garbage once no descendant is live or in the replay window. */
 final class Lineage {
+    final String tenant;
     private final String callId;
     private final String interactionId;
     private final List<Lineage> parents;
     private Set<FilterKey> cachedKeys = Set.of();
     private int cachedKeyCount;
 
-    Lineage(String callId, String interactionId, List<Lineage> parents) {
+    Lineage(String tenant, String callId, String interactionId, List<Lineage> parents) {
+        this.tenant = tenant;
         this.callId = callId;
         this.interactionId = interactionId;
         this.parents = parents;

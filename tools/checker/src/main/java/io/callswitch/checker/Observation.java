@@ -42,7 +42,16 @@ sealed interface Observation {
         static final Header CURRENT = new Header(1);
     }
 
-    record Command(String requestId, String type) implements Observation {}
+    record Command(String requestId, String type, String tenant) implements Observation {
+        @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
+        static Command parseCommand(JsonNode json) {
+            RequiredCommandFields fields = HistoryFile.MAPPER.treeToValue(json, RequiredCommandFields.class);
+            return new Command(
+                    fields.requestId(), fields.type(), json.path("tenant").asString(EventFilter.ALL_TENANTS));
+        }
+
+        private record RequiredCommandFields(String requestId, String type) {}
+    }
 
     record Address(String requestId, String legId) implements Observation {}
 

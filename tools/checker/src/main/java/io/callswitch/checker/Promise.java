@@ -11,7 +11,8 @@ public enum Promise {
     NO_SILENT_LOSS("Each consumer gets all that its filter matches, and nothing else"),
     EXACTLY_ONCE_SIGNALS("Each signal applies once, and each leg has one hangup"),
     CALL_LIFECYCLE("Each playback, gather, recording, queue stay and call closes once"),
-    PHONE_AGREEMENT("Events and bills agree with what the phones did and heard");
+    PHONE_AGREEMENT("Events and bills agree with what the phones did and heard"),
+    TENANT_ISOLATION("No call, command or event crosses from one tenant to another");
 
     private final String description;
 

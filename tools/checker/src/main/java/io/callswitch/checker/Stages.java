@@ -94,7 +94,7 @@ final class Stages {
         switch (input) {
             case Input.Client client -> {
                 if (client.observation instanceof Observation.Command command) {
-                    commands.addAttempt(command.requestId(), command.type());
+                    commands.addAttempt(command.requestId(), command.type(), command.tenant());
                 } else if (client.observation instanceof Observation.Address address) {
                     commands.setAddress(address.requestId(), address.legId());
                 }

@@ -8,6 +8,7 @@ final class StreamVerifier {
     private static final int MAX_WAITING_STEP_COUNT = 1 << 20;
 
     private final String consumerName;
+    private final String tenant;
     private final boolean filtered;
     private final EventWindow window;
     private final Acknowledgments acknowledgments;
@@ -22,12 +23,14 @@ final class StreamVerifier {
 
     StreamVerifier(
             String consumerName,
+            String tenant,
             boolean filtered,
             long afterOffset,
             EventWindow window,
             Acknowledgments acknowledgments,
             Findings findings) {
         this.consumerName = consumerName;
+        this.tenant = tenant;
         this.filtered = filtered;
         this.window = window;
         this.acknowledgments = acknowledgments;
@@ -158,7 +161,14 @@ final class StreamVerifier {
         if (filtered && step.offset <= matchFloor) {
             findings.countUnverified(UnverifiedCause.REPLAY_WINDOW);
         } else if (filtered && (expectedOffsets.isEmpty() || expectedOffsets.get(0) != step.offset)) {
-            report(Rule.NON_MATCH_DELIVERED, "got " + describeEvent(step.offset) + ", which its filter excludes");
+            EventSummary event = window.findSummary(step.offset);
+            if (event != null && !EventFilter.canAccess(tenant, event.tenant())) {
+                report(
+                        Rule.FOREIGN_EVENT_DELIVERED,
+                        "of tenant " + tenant + " got " + describeEvent(step.offset) + " of " + event.tenant());
+            } else {
+                report(Rule.NON_MATCH_DELIVERED, "got " + describeEvent(step.offset) + ", which its filter excludes");
+            }
         }
     }
 

@@ -25,6 +25,7 @@ import io.callswitch.cli.cluster.SetHostsCommand;
 import io.callswitch.cli.cluster.SetSitesCommand;
 import io.callswitch.cli.cluster.SipCommand;
 import io.callswitch.cli.cluster.StatusCommand;
+import io.callswitch.cli.cluster.TenantsCommand;
 import io.callswitch.cli.cluster.TokenCommand;
 import io.callswitch.cli.cluster.TrunksCommand;
 import io.callswitch.cli.cluster.UndrainCommand;
@@ -82,6 +83,7 @@ public final class Main {
             BackupCommand.class,
             RestoreCommand.class,
             SubscriptionCommand.class,
+            TenantsCommand.class,
             TokenCommand.class,
             CallCommand.class,
             CallsCommand.class,

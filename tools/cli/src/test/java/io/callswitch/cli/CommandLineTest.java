@@ -257,6 +257,24 @@ class CommandLineTest {
     }
 
     @Test
+    void createsTenantWithItsTokenAndTrunk() {
+        runJsonCommand("tenants", "set", "acme", "--max-calls=10", "--max-calls-per-second=5");
+        assertThat(runJsonCommand("tenants", "set", "acme", "--max-calls=unlimited"))
+                .hasToString("{\"id\":\"acme\",\"max_calls_per_second\":5}");
+        assertThat(runJsonCommand("tenants").findValuesAsString("id")).containsExactly("default", "acme");
+
+        var token = runJsonCommand("token", "create", "dialer", "--tenant=acme");
+        assertThat(token.get("tenant").asString()).isEqualTo("acme");
+        runJsonCommand("add-trunk", "acme-carrier", "--tenant=acme");
+        assertThat(runJsonCommand("trunks").findValuesAsString("tenant")).contains("acme");
+
+        runJsonCommand("remove-trunk", "acme-carrier");
+        runJsonCommand("token", "revoke", token.get("token_id").asString());
+        runJsonCommand("tenants", "delete", "acme");
+        assertThat(runJsonCommand("tenants", "list").findValuesAsString("id")).containsExactly("default");
+    }
+
+    @Test
     void limitsTokenToItsScopesUntilRevoked() {
         var created = runJsonCommand("token", "create", "crm", "--scopes", "events");
         var token = "--token=" + created.get("token").asString();

@@ -32,6 +32,10 @@ public record Call(JsonNode json) {
         return json.path("call_id").asString();
     }
 
+    public String getTenant() {
+        return json.path("tenant").asString(Event.DEFAULT_TENANT);
+    }
+
     /** Returns {@code active}, {@code ended}, {@code superseded} or {@code offline}. */
     public String getStatus() {
         return json.path("status").asString();

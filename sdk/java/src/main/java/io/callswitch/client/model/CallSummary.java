@@ -30,6 +30,10 @@ public record CallSummary(JsonNode json) {
         return json.path("call_id").asString();
     }
 
+    public String getTenant() {
+        return json.path("tenant").asString(Event.DEFAULT_TENANT);
+    }
+
     /** Returns {@code active}, {@code ended} or {@code superseded}. */
     public String getStatus() {
         return json.path("status").asString();

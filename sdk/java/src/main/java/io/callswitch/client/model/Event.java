@@ -18,6 +18,8 @@ import tools.jackson.databind.ObjectReader;
  * top-level fields, except the time, do not parse {@code data}. Thread-safe.
  */
 public final class Event {
+    static final String DEFAULT_TENANT = "default";
+
     private static final byte[] PREFIX = "{\"offset\":".getBytes(UTF_8);
     private static final ObjectReader RELATED_CALLS_READER =
             Json.MAPPER.readerFor(RelatedCall[].class).without(DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
@@ -162,6 +164,11 @@ public final class Event {
     /** Returns the request id if this is a command's result event. */
     public @Nullable String getRequestId() {
         return getHeader().requestId;
+    }
+
+    /** Returns the tenant of the event's call, which is {@code default} unless the cluster has others. */
+    public String getTenant() {
+        return getHeader().tenant;
     }
 
     /** Returns the application that sent the command, if this is its result event and was saved by release 0.4.0 or later. */

@@ -14,6 +14,7 @@ final class EventHeader {
     long epoch;
     String owner = "";
     String typeName = "";
+    String tenant = Event.DEFAULT_TENANT;
     String interactionId = "";
 
     @Nullable
@@ -43,6 +44,7 @@ final class EventHeader {
                     case "epoch" -> epoch = parser.getLongValue();
                     case "owner" -> owner = parser.getString();
                     case "type" -> typeName = parser.getString();
+                    case "tenant" -> tenant = parser.getString();
                     case "interaction_id" -> interactionId = parser.getString();
                     case "leg_id" -> legId = parser.getString();
                     case "agent_ids" -> agentIds = readStrings(parser);

@@ -34,6 +34,10 @@ public record Subscription(JsonNode json) {
         return json.has("pending_change");
     }
 
+    public String getTenant() {
+        return json.path("tenant").asString(Event.DEFAULT_TENANT);
+    }
+
     public String getName() {
         return json.path("name").asString();
     }

@@ -34,9 +34,20 @@ public final class Connector {
     private final Class<? extends Channel> channelClass;
     private final @Nullable SslContext sslContext;
     private final String authorization;
+    private final @Nullable String tenant;
 
     /** Creates a connector. {@code sslContext} may be null only if no endpoint uses TLS. */
     public Connector(Class<? extends Channel> channelClass, @Nullable SslContext sslContext, String token) {
+        this(channelClass, sslContext, token, /* tenant= */ null);
+    }
+
+    /** Creates a connector whose requests act as {@code tenant}, unless that is null. */
+    public Connector(
+            Class<? extends Channel> channelClass,
+            @Nullable SslContext sslContext,
+            String token,
+            @Nullable String tenant) {
+        this.tenant = tenant;
         this.channelClass = channelClass;
         this.sslContext = sslContext;
         this.authorization = "Bearer " + token;
@@ -70,9 +81,10 @@ public final class Connector {
     }
 
     HttpHeaders createHeaders(Endpoint endpoint) {
-        return new DefaultHttpHeaders()
+        HttpHeaders headers = new DefaultHttpHeaders()
                 .set(HttpHeaderNames.HOST, endpoint.getUrl().getRawAuthority())
                 .set(HttpHeaderNames.AUTHORIZATION, authorization);
+        return tenant == null ? headers : headers.set("Callswitch-Tenant", tenant);
     }
 
     Bootstrap createBootstrap(EventLoop loop, Endpoint endpoint) {

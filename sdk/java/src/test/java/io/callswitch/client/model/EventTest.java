@@ -12,13 +12,13 @@ class EventTest {
     @Test
     void passesUnknownTypesAndFieldsThrough() {
         Event event = parseEvent(
-                "{'offset':12,'tenant':{'type':'nested'},'call_id':'c1-1','type':'video.started','agent_ids':['a1'],'data':{'codec':'av1'}}");
+                "{'offset':12,'origin':{'type':'nested'},'call_id':'c1-1','type':'video.started','agent_ids':['a1'],'data':{'codec':'av1'}}");
 
         assertThat(event.getType()).isEqualTo(EventType.UNKNOWN);
         assertThat(event.getTypeName()).isEqualTo("video.started");
         assertThat(event.getAgentIds()).containsExactly("a1");
         assertThat(event.getLegId()).isNull();
-        assertThat(event.getJson().at("/tenant/type").asString()).isEqualTo("nested");
+        assertThat(event.getJson().at("/origin/type").asString()).isEqualTo("nested");
         assertThat(event.getData().path("codec").asString()).isEqualTo("av1");
         assertThatThrownBy(event::getBill).hasMessageContaining("video.started");
     }

@@ -16,6 +16,7 @@ import io.callswitch.server.http.Router;
 import io.netty.handler.codec.http.HttpMethod;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.TreeMap;
 import tools.jackson.core.JsonGenerator;
 
@@ -36,12 +37,12 @@ public record TenantRoutes(Scheduler core, ClusterAdmin admin, ClusterView clust
         router.addRoute(HttpMethod.DELETE, "/v1/tenants/{tenant_id}", Scope.ADMIN, this::deleteTenant);
     }
 
-    /** Returns the tenant that the field {@code tenant} names, which may be {@link Tenants#ALL}. */
-    static String parseTenantField(RequestFields fields) {
+    /** Returns the tenant that the field {@code tenant} names, or else the one that the request names. It may be {@link Tenants#ALL}. */
+    static Optional<String> parseTenant(Exchange exchange, RequestFields fields) {
         return fields.hasField("tenant")
-                ? Tenants.parseId(
-                        fields.requireString("tenant", "\\*|" + Tenants.ID_PATTERN, "* or " + Tenants.ID_RULE))
-                : Tenants.DEFAULT;
+                ? Optional.of(Tenants.parseId(
+                        fields.requireString("tenant", "\\*|" + Tenants.ID_PATTERN, "* or " + Tenants.ID_RULE)))
+                : Optional.of(exchange.getPrincipal().getTenant()).filter(_ -> exchange.namesTenant());
     }
 
     private void listTenants(Exchange exchange) {

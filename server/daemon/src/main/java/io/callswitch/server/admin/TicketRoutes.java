@@ -8,7 +8,6 @@ import io.callswitch.protocol.Tenants;
 import io.callswitch.protocol.proto.Scope;
 import io.callswitch.server.auth.CommandGrant;
 import io.callswitch.server.auth.Principal;
-import io.callswitch.server.auth.TenantSelector;
 import io.callswitch.server.auth.Tickets;
 import io.callswitch.server.http.Exchange;
 import io.callswitch.server.http.Json;
@@ -30,7 +29,7 @@ public record TicketRoutes(Tickets tickets, BooleanSupplier canWriteFormat4) {
     }
 
     private void createTicket(Exchange exchange) {
-        if (exchange.getQueryParameter(TenantSelector.QUERY_PARAMETER) != null) {
+        if (exchange.namesTenant()) {
             throw RequestFields.createProblem(
                     "tenant",
                     "must be in the ticket's path, where its signature covers it. A command ticket needs the tenant's own token");

@@ -48,7 +48,7 @@ public record TokenRoutes(Scheduler core, ClusterAdmin admin, TokenRegistry regi
                         fields.requireEnums("scopes", Principal.ALL_SCOPES),
                         exchange.getScheduler().getWallMicros())
                 .toBuilder()
-                .setTenant(TenantRoutes.parseTenantField(fields))
+                .setTenant(TenantRoutes.parseTenant(exchange, fields).orElse(Tenants.DEFAULT))
                 .build();
         requireTenantScopes(unrestricted);
         TokenRecord token = restrictions.restrictToken(unrestricted, fields);

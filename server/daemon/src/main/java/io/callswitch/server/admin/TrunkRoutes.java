@@ -16,6 +16,7 @@ import io.callswitch.server.http.Json;
 import io.callswitch.server.http.Router;
 import io.netty.handler.codec.http.HttpMethod;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -41,11 +42,11 @@ record TrunkRoutes(Scheduler core, ClusterAdmin admin) {
                         "The trunk name", NodeConfig.NODE_ID_RULE + ", and must not be " + Trunks.MANUAL);
             }
             var fields = new RequestFields(exchange.readJsonObject(), List.of("tenant"));
-            String tenant = TenantRoutes.parseTenantField(fields);
+            Optional<String> tenant = TenantRoutes.parseTenant(exchange, fields);
             changeTrunk(
                     exchange,
-                    fields.hasField("tenant")
-                            ? (guarded, callback) -> guarded.assignTrunk(name, tenant, callback)
+                    tenant.isPresent()
+                            ? (guarded, callback) -> guarded.assignTrunk(name, tenant.get(), callback)
                             : (guarded, callback) -> guarded.addTrunk(name, callback),
                     "added");
         });

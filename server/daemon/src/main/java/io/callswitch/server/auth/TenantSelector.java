@@ -7,7 +7,6 @@ import io.callswitch.protocol.proto.Scope;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Lets an operator act as one tenant, or as all, for one request.
@@ -17,9 +16,12 @@ import org.jspecify.annotations.Nullable;
 public record TenantSelector(Supplier<Set<String>> tenantIds) {
     public static final String QUERY_PARAMETER = "tenant";
 
-    /** Returns the principal of a request whose {@link #QUERY_PARAMETER} has {@code values}. */
-    public Principal selectTenant(Principal sender, @Nullable List<String> values) {
-        if (values == null) {
+    /** Applies only with a bearer token, because a ticket's signature does not cover it. */
+    public static final String HEADER = "Callswitch-Tenant";
+
+    /** Returns the principal of a request that has {@code values} of {@link #QUERY_PARAMETER} and {@link #HEADER}. */
+    public Principal selectTenant(Principal sender, List<String> values) {
+        if (values.isEmpty()) {
             return sender;
         }
         if (values.size() > 1 || !values.getFirst().matches("\\*|" + Tenants.ID_PATTERN)) {
@@ -37,7 +39,11 @@ public record TenantSelector(Supplier<Set<String>> tenantIds) {
         }
         Set<String> ids = tenantIds.get();
         if (!tenant.equals(Tenants.DEFAULT) && (tenant.equals(Tenants.ALL) ? ids.isEmpty() : !ids.contains(tenant))) {
-            throw new ProblemException(ErrorCode.TENANT_NOT_FOUND, "the cluster has no tenant " + tenant);
+            throw new ProblemException(
+                    ErrorCode.TENANT_NOT_FOUND,
+                    tenant.equals(Tenants.ALL)
+                            ? "the cluster has no tenant but default"
+                            : "the cluster has no tenant " + tenant);
         }
         return sender.withTenant(tenant);
     }

@@ -33,7 +33,7 @@ record CorsPolicy(List<String> allowedOrigins) {
                 .set(HttpHeaderNames.ACCESS_CONTROL_ALLOW_METHODS, "GET, POST, PUT, PATCH, DELETE")
                 .set(
                         HttpHeaderNames.ACCESS_CONTROL_ALLOW_HEADERS,
-                        "authorization, content-type, idempotency-key, last-event-id, callswitch-resume-epoch, callswitch-barriers")
+                        "authorization, content-type, idempotency-key, last-event-id, callswitch-resume-epoch, callswitch-barriers, callswitch-tenant")
                 .setInt(HttpHeaderNames.ACCESS_CONTROL_MAX_AGE, MAX_AGE_SECONDS)
                 .setInt(HttpHeaderNames.CONTENT_LENGTH, 0);
         return response;

@@ -77,6 +77,11 @@ public final class Exchange {
         return request.body().length == 0 ? new byte[] {'{', '}'} : request.body();
     }
 
+    /** Returns whether the request names the tenant as which it acts. */
+    public boolean namesTenant() {
+        return !request.listNamedTenants().isEmpty();
+    }
+
     public String getClientAddress() {
         return connection.getClientAddress();
     }

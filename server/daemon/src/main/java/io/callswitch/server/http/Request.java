@@ -2,6 +2,7 @@ package io.callswitch.server.http;
 
 import io.callswitch.protocol.ErrorCode;
 import io.callswitch.protocol.ProblemException;
+import io.callswitch.server.auth.TenantSelector;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.handler.codec.TooLongFrameException;
 import io.netty.handler.codec.http.FullHttpRequest;
@@ -13,6 +14,7 @@ import io.netty.handler.codec.http.QueryStringDecoder;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /** A complete, decoded request that holds no pooled buffer. */
 @SuppressWarnings("ArrayRecordComponent") // Requests are never compared, and the parsers need an array.
@@ -53,5 +55,15 @@ record Request(
         } catch (IllegalArgumentException _) {
             throw new ProblemException(ErrorCode.INVALID_REQUEST, "The URL has an invalid percent-encoding.");
         }
+    }
+
+    /** Returns the values of the parameter and the header that select a tenant. */
+    List<String> listNamedTenants() {
+        List<String> parameters = query.getOrDefault(TenantSelector.QUERY_PARAMETER, List.of());
+        return headers.contains(TenantSelector.HEADER)
+                ? Stream.concat(parameters.stream(), headers.getAll(TenantSelector.HEADER).stream())
+                        .distinct()
+                        .toList()
+                : parameters;
     }
 }

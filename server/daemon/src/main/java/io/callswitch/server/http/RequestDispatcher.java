@@ -19,12 +19,7 @@ record RequestDispatcher(Router router, AccessControl access, CorsPolicy cors) {
         Exchange exchange = null;
         try {
             Router.Route route = router.findRoute(request.method(), request.segments());
-            Principal principal = route.needsAuthentication()
-                    ? access.tenants()
-                            .selectTenant(
-                                    authenticateRequest(connection, request),
-                                    request.query().get(TenantSelector.QUERY_PARAMETER))
-                    : null;
+            Principal principal = route.needsAuthentication() ? authenticateRequest(connection, request) : null;
             if (principal != null) {
                 connection.assignToApplication(principal);
                 access.quotas().acquireRequest(principal);
@@ -49,7 +44,7 @@ record RequestDispatcher(Router router, AccessControl access, CorsPolicy cors) {
         if (ticket == null) {
             Principal bearer = connection.getTokens().authenticateHeader(authorization);
             if (bearer != null) {
-                return bearer;
+                return access.tenants().selectTenant(bearer, request.listNamedTenants());
             }
             List<String> tickets = request.query().get(Tickets.QUERY_PARAMETER);
             if (tickets == null) {
@@ -60,6 +55,9 @@ record RequestDispatcher(Router router, AccessControl access, CorsPolicy cors) {
         if (WebSocketUpgrade.isRequested(request)) {
             cors.requireAllowedOrigin(request);
         }
-        return access.tickets().authenticateTicket(ticket, request.method().name(), request.rawPath(), request.query());
+        Principal holder = access.tickets()
+                .authenticateTicket(ticket, request.method().name(), request.rawPath(), request.query());
+        return access.tenants()
+                .selectTenant(holder, request.query().getOrDefault(TenantSelector.QUERY_PARAMETER, List.of()));
     }
 }

@@ -3,6 +3,7 @@ package io.callswitch.bench.consumers;
 import io.callswitch.client.Administration;
 import io.callswitch.client.CallswitchClient;
 import io.callswitch.client.ClientBuilder;
+import io.callswitch.client.model.TokenOptions;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -11,6 +12,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
 import java.util.function.Supplier;
 import java.util.stream.Gatherers;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tools.jackson.databind.JsonNode;
@@ -29,10 +31,13 @@ final class Applications {
     }
 
     /** Creates the application at the first call for {@code name}, with a client from {@code builder}. */
-    CompletableFuture<CallswitchClient> obtainClient(String name, Supplier<ClientBuilder> builder) {
+    CompletableFuture<CallswitchClient> obtainClient(
+            String name, @Nullable String tenant, Supplier<ClientBuilder> builder) {
+        TokenOptions options = tenant == null ? TokenOptions.NONE : TokenOptions.NONE.withTenant(tenant);
         return clientsByName.computeIfAbsent(
                 name,
-                _ -> sendWithRetries(() -> administration.createToken(name, List.of("events")), MAX_ATTEMPT_COUNT)
+                _ -> sendWithRetries(
+                                () -> administration.createToken(name, List.of("events"), options), MAX_ATTEMPT_COUNT)
                         .thenApply(created -> builder.get()
                                 .token(created.path("token").asString())
                                 .build()));

@@ -65,7 +65,7 @@ public final class ConsumerFleet implements AutoCloseable {
         specifications = StreamSpecification.listStreams(plan, cluster.getRunId(), startTime);
         // The first consumer is live and unfiltered, and starts at the lowest offset, where the history begins.
         specifications.sort(Comparator.comparing(specification -> !specification.canSupplyHistory()));
-        subscriptions = new RunSubscriptions(cluster);
+        subscriptions = new RunSubscriptions(cluster, plan.workload().hasTenants());
         otherCallsStalls = new OtherCallsStalls(cluster.getSwitchNodeIds());
         observer = new FeedObserver(clock, otherCallsStalls);
         threads = new ConsumerThreads(cluster, plan, specifications, threadCount);
@@ -148,9 +148,10 @@ public final class ConsumerFleet implements AutoCloseable {
         return stream.group().ownApplications()
                 ? applications.obtainClient(
                         stream.name(),
+                        plan.workload().hasTenants() ? stream.tenant() : null,
                         () -> cluster.configureClient(
                                 thread.scheduler(), plan.workload().retries(), stream.site()))
-                : CompletableFuture.completedFuture(thread.client());
+                : CompletableFuture.completedFuture(thread.clients().obtainClient(stream.tenant()));
     }
 
     /**

@@ -1,9 +1,9 @@
 package io.callswitch.bench.consumers;
 
 import io.callswitch.bench.cluster.TargetCluster;
+import io.callswitch.bench.cluster.TenantClients;
 import io.callswitch.bench.traffic.ClientPacing;
 import io.callswitch.bench.traffic.TrafficPlan;
-import io.callswitch.client.CallswitchClient;
 import io.callswitch.client.consumer.StreamTransport;
 import io.callswitch.launcher.ClientSchedulers;
 import io.callswitch.transport.EventLoopScheduler;
@@ -28,7 +28,7 @@ final class ConsumerThreads implements AutoCloseable {
     private final Map<Pool, List<ConsumerThread>> threadsByPool = new HashMap<>();
     private final IdentityHashMap<StreamSpecification, Placement> placements = new IdentityHashMap<>();
 
-    record ConsumerThread(EventLoopScheduler scheduler, CallswitchClient client, DeliveryStatistics statistics) {}
+    record ConsumerThread(EventLoopScheduler scheduler, TenantClients clients, DeliveryStatistics statistics) {}
 
     record Placement(ConsumerThread thread, URI gatewayUrl, StreamTransport transport) {}
 
@@ -83,7 +83,7 @@ final class ConsumerThreads implements AutoCloseable {
     @Override
     public void close() {
         for (ConsumerThread thread : threads) {
-            thread.client().close();
+            thread.clients().close();
             thread.scheduler().close();
         }
     }
@@ -101,8 +101,9 @@ final class ConsumerThreads implements AutoCloseable {
                 "consumers-" + threads.size(), ClientPacing.selectForPlan(plan).consumerCycleMicros());
         threads.add(new ConsumerThread(
                 scheduler,
-                cluster.configureClient(scheduler, plan.workload().retries(), site)
-                        .build(),
+                new TenantClients(
+                        plan.workload(),
+                        () -> cluster.configureClient(scheduler, plan.workload().retries(), site)),
                 new DeliveryStatistics()));
         return threads.getLast();
     }

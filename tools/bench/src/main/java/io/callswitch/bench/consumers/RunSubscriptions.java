@@ -7,6 +7,7 @@ import io.callswitch.client.model.Filter;
 import io.callswitch.client.model.Subscription;
 import java.util.List;
 import java.util.Map;
+import java.util.StringJoiner;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
@@ -20,9 +21,11 @@ final class RunSubscriptions {
     private static final int SHARED_DELETION_TIMEOUT_SECONDS = 60;
 
     private final TargetCluster cluster;
+    private final boolean hasTenants;
     private final Map<StreamSpecification, Long> startOffsets = new ConcurrentHashMap<>();
 
-    RunSubscriptions(TargetCluster cluster) {
+    RunSubscriptions(TargetCluster cluster, boolean hasTenants) {
+        this.hasTenants = hasTenants;
         this.cluster = cluster;
     }
 
@@ -80,7 +83,13 @@ final class RunSubscriptions {
     }
 
     private CompletableFuture<JsonNode> sendRequest(String method, StreamSpecification stream) {
-        String query = stream.group().ownApplications() ? "?application=" + stream.name() : "";
+        var query = new StringJoiner("&", "?", "").setEmptyValue("");
+        if (stream.group().ownApplications()) {
+            query.add("application=" + stream.name());
+        }
+        if (hasTenants) {
+            query.add("tenant=" + stream.tenant());
+        }
         return cluster.getClient().sendGatewayRequest(method, "/v1/subscriptions/" + stream.name() + query, null);
     }
 }

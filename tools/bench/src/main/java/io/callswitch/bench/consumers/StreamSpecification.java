@@ -12,6 +12,7 @@ import io.callswitch.checker.SubscriptionPartition;
 import io.callswitch.client.model.Filter;
 import io.callswitch.client.model.Subscription;
 import io.callswitch.launcher.LaunchException;
+import io.callswitch.protocol.Tenants;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * One stream of this process.
  *
  * @param name the name of its subscription, if it has one
+ * @param tenant the public id of its reader's tenant, or {@code *}
  * @param shared whether another process has partitions of that subscription
  */
 record StreamSpecification(
@@ -31,6 +33,7 @@ record StreamSpecification(
         String site,
         String groupName,
         ConsumerGroup group,
+        String tenant,
         Filter filter,
         boolean live,
         boolean canSupplyHistory) {
@@ -42,6 +45,7 @@ record StreamSpecification(
         List<StreamSpecification> streams = new ArrayList<>();
         List<String> sites = plan.listOwnSites();
         Companies companies = plan.dividesQueues() ? new Companies(plan) : null;
+        Companies tenantCompanies = plan.workload().companyTenants() ? new Companies(plan) : null;
         int consumerCount = 0;
         for (var entry : plan.workload().consumers().entrySet()) {
             ConsumerGroup group = entry.getValue();
@@ -56,6 +60,10 @@ record StreamSpecification(
                         : selectPartitions(plan.partition(), index, filters.size(), group.partitions());
                 boolean shared = partitionIndexes.length > 0 && partitionIndexes.length < group.partitions();
                 String name = (shared ? formatSharedRunId(startTime) : runId) + "-" + consumerCount++;
+                String tenant = tenantCompanies != null && GroupFilters.followsQueues(group)
+                        ? plan.workload()
+                                .getTenantOfQueue(GroupFilters.findQueue(group, index, filters.size(), tenantCompanies))
+                        : Tenants.ALL;
                 for (int partitionIndex : partitionIndexes) {
                     streams.add(new StreamSpecification(
                             name,
@@ -64,6 +72,7 @@ record StreamSpecification(
                             selectSite(plan.partition(), index, sites),
                             entry.getKey(),
                             group,
+                            tenant,
                             filters.get(index),
                             plan.workload().isLiveGroup(entry.getKey()),
                             plan.workload().canSupplyHistory(entry.getKey())));
@@ -90,6 +99,7 @@ record StreamSpecification(
                 REFERENCE_GROUP_NAME,
                 ConsumerGroup.createReference(
                         plan.workload().consumers().values().stream().anyMatch(ConsumerGroup::compression)),
+                Tenants.ALL,
                 Filter.ALL.withQueues(companies
                         .streamQueues(plan.partition())
                         .mapToObj(TrafficPlan::formatQueue)
@@ -113,7 +123,7 @@ record StreamSpecification(
 
     ConsumerRecorder createRecorder(Checker checker, long afterOffset) {
         var eventFilter = new EventFilter(
-                filter.types(), filter.agentIds(), filter.queues(), filter.callIds(), filter.interactionIds());
+                filter.types(), filter.agentIds(), filter.queues(), filter.callIds(), filter.interactionIds(), tenant);
         if (isReference()) {
             return checker.addReference(name, eventFilter, afterOffset);
         }

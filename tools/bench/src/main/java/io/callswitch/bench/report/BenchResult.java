@@ -33,6 +33,7 @@ public record BenchResult(
         long unfinishedActions,
         long skippedActivities,
         double refusalsPerSecond,
+        Long otherTenantRefusalCount,
         Latency refusalLatencyMs,
         Latency latencyMs,
         Latency transferLatencyMs,
@@ -59,7 +60,8 @@ public record BenchResult(
         List<Second> timeline,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable PartitionResult partition) {
     public BenchResult {
-        // A result of release 0.3.0 lacks this field.
+        // A result of release 0.3.0 lacks these fields.
+        otherTenantRefusalCount = Objects.requireNonNullElse(otherTenantRefusalCount, 0L);
         doubts = Objects.requireNonNullElse(doubts, List.of());
     }
 

@@ -56,6 +56,7 @@ public record LimitResult(Limit limit, @Nullable Double value, boolean missed) {
             case STALL_MS ->
                 limit.fault() == null ? DoubleStream.of(result.getStallMs()) : faults.mapToDouble(FaultResult::stallMs);
             case ELECTION_COUNT -> DoubleStream.of((double) result.electionCount());
+            case OTHER_TENANT_REFUSAL_COUNT -> DoubleStream.of((double) result.otherTenantRefusalCount());
             case HANDOFF_COUNT -> DoubleStream.of((double) result.handoffCount());
             case DRAIN_MS ->
                 faults.filter(fault -> fault.type().equals(Fault.Type.DRAIN.getName()))

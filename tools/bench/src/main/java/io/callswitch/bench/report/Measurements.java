@@ -106,6 +106,7 @@ public record Measurements(
                 countUnfinishedActions(),
                 actions.getSkippedActivityCount(),
                 toRate(actions.getRefusalLatencies().getTotalCount()),
+                actions.getOtherTenantRefusalCount(),
                 histograms.getLatency(LatencyHistograms.REFUSALS),
                 findWorstLatency(groups, GroupResult::latencyMs),
                 findWorstLatency(groups, GroupResult::transferLatencyMs),

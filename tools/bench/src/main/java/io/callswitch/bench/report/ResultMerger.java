@@ -83,6 +83,7 @@ public final class ResultMerger {
                 sumCounts(results, BenchResult::unfinishedActions),
                 sumCounts(results, BenchResult::skippedActivities),
                 sumRates(results, BenchResult::refusalsPerSecond),
+                sumCounts(results, BenchResult::otherTenantRefusalCount),
                 histograms.getLatency(LatencyHistograms.REFUSALS),
                 Measurements.findWorstLatency(groups, GroupResult::latencyMs),
                 Measurements.findWorstLatency(groups, GroupResult::transferLatencyMs),

@@ -16,6 +16,7 @@ public final class ActionStatistics {
     private final LatencyTimeline commandTimeline = new LatencyTimeline();
     private final List<String> failureExamples = new ArrayList<>();
     private long transferCount;
+    private long otherTenantRefusalCount;
     private long failureCount;
     private long redundantHangupCount;
     private long lostActionCount;
@@ -31,7 +32,8 @@ public final class ActionStatistics {
         commandTimeline.recordAction(scheduledMicros, nowMicros);
     }
 
-    void recordRefusal(long scheduledMicros, long nowMicros) {
+    void recordRefusal(long scheduledMicros, long nowMicros, boolean ofFlowTenant) {
+        otherTenantRefusalCount += ofFlowTenant ? 0 : 1;
         refusalLatencies.recordValue(nowMicros - scheduledMicros);
         commandTimeline.recordLateAction(nowMicros);
     }
@@ -69,6 +71,7 @@ public final class ActionStatistics {
         transferCount += other.transferCount;
         redundantHangupCount += other.redundantHangupCount;
         lostActionCount += other.lostActionCount;
+        otherTenantRefusalCount += other.otherTenantRefusalCount;
         failureCount += other.failureCount;
         skippedActivityCount += other.skippedActivityCount;
     }
@@ -83,6 +86,11 @@ public final class ActionStatistics {
 
     public long getTransferCount() {
         return transferCount;
+    }
+
+    /** Counts the refused calls of the flows that name no tenant of their own. */
+    public long getOtherTenantRefusalCount() {
+        return otherTenantRefusalCount;
     }
 
     public long getFailureCount() {

@@ -1,5 +1,6 @@
 package io.callswitch.bench.traffic;
 
+import io.callswitch.bench.cluster.TenantClients;
 import io.callswitch.bench.workload.Workload;
 import io.callswitch.checker.Checker;
 import io.callswitch.client.CallswitchClient;
@@ -19,7 +20,7 @@ final class CheckedCommands {
     private static final long MAX_DUPLICATE_DELAY_MICROS = 10_000;
 
     private final EventLoopScheduler scheduler;
-    private final CallswitchClient client;
+    private final TenantClients clients;
     private final Checker checker;
     private final RandomGenerator random;
     private final Workload.Retries retries;
@@ -28,12 +29,12 @@ final class CheckedCommands {
 
     CheckedCommands(
             EventLoopScheduler scheduler,
-            CallswitchClient client,
+            TenantClients clients,
             Checker checker,
             RandomGenerator random,
             Workload workload) {
         this.scheduler = scheduler;
-        this.client = client;
+        this.clients = clients;
         this.checker = checker;
         this.random = random;
         this.retries = workload.retries();
@@ -41,13 +42,14 @@ final class CheckedCommands {
     }
 
     /** Returns the request id of a new call, which either the application or the SDK chooses. The checker must know it before the request is sent. */
-    String generateCreationId() {
+    String generateCreationId(String tenant) {
         boolean chosenBySdk = randomRequestIdFraction < 1 && random.nextDouble() >= randomRequestIdFraction;
-        return chosenBySdk ? client.generateCreationId() : RequestIds.generateId();
+        return chosenBySdk ? clients.obtainClient(tenant).generateCreationId() : RequestIds.generateId();
     }
 
     /** Sends {@code command} to {@code callId}, or creates a call if that is null. */
     void sendCommand(
+            String tenant,
             @Nullable String callId,
             String requestId,
             Command command,
@@ -56,13 +58,13 @@ final class CheckedCommands {
 
         Command identified = command.withRequestId(requestId);
         pendingCount++;
-        sendRequest(callId, requestId, identified, onSuccess, onFailure);
+        sendRequest(tenant, callId, requestId, identified, onSuccess, onFailure);
         // The duplicate of a refused call could create the call after its caller has given up.
         if (random.nextDouble() < retries.duplicateFraction() && (callId != null || retries.callAttempts() == 0)) {
             pendingCount++;
             scheduler.schedule(
                     random.nextLong(MAX_DUPLICATE_DELAY_MICROS),
-                    () -> sendRequest(callId, requestId, identified, _ -> {}, _ -> {}));
+                    () -> sendRequest(tenant, callId, requestId, identified, _ -> {}, _ -> {}));
         }
     }
 
@@ -70,7 +72,8 @@ final class CheckedCommands {
         return retries.callAttempts();
     }
 
-    boolean knowsOwner(@Nullable String callId, String requestId) {
+    boolean knowsOwner(String tenant, @Nullable String callId, String requestId) {
+        CallswitchClient client = clients.obtainClient(tenant);
         return callId == null ? client.knowsOwnerOfNewCall(requestId) : client.knowsOwner(callId);
     }
 
@@ -79,12 +82,14 @@ final class CheckedCommands {
     }
 
     private void sendRequest(
+            String tenant,
             @Nullable String callId,
             String requestId,
             Command command,
             Consumer<CommandResult> onSuccess,
             Consumer<CallswitchException> onFailure) {
-        checker.recordCommand(requestId, command.getType());
+        checker.recordCommand(requestId, command.getType(), tenant);
+        CallswitchClient client = clients.obtainClient(tenant);
         CompletableFuture<CommandResult> response =
                 callId == null ? client.createCall(command) : client.sendCommand(callId, command);
         var _ = response.whenComplete((result, error) -> scheduler.runGuarded(() -> {

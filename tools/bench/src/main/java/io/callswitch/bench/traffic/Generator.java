@@ -1,14 +1,15 @@
 package io.callswitch.bench.traffic;
 
 import io.callswitch.bench.cluster.TargetCluster;
+import io.callswitch.bench.cluster.TenantClients;
 import io.callswitch.bench.measurement.MeasuredOnly;
 import io.callswitch.bench.measurement.RunClock;
 import io.callswitch.bench.workload.Workload;
 import io.callswitch.checker.Checker;
-import io.callswitch.client.CallswitchClient;
 import io.callswitch.client.model.Command;
 import io.callswitch.client.model.RequestIds;
 import io.callswitch.launcher.TrunkRuntime;
+import io.callswitch.protocol.Tenants;
 import io.callswitch.transport.EventLoopScheduler;
 import java.util.Iterator;
 import java.util.Optional;
@@ -24,7 +25,7 @@ final class Generator {
     final OtherSites.Partner partner;
     final TrunkInstances instances;
     private final TrunkRuntime runtime;
-    private final CallswitchClient client;
+    private final TenantClients clients;
     private final StepRunner runner;
 
     /** What all generators of a site share. */
@@ -42,19 +43,20 @@ final class Generator {
                         context.cluster().listEntryNodeIndexes(context.site()),
                         workload.distributions().entryNodeExponent()),
                 random);
-        client = context.cluster()
-                .configureClient(scheduler, workload.retries(), context.site())
-                .commandTransport(workload.commandTransport())
-                .nodeSelector(entryNodes)
-                .ownerRouting(workload.ownerRouting())
-                .retryRefusedCalls(workload.retries().callAttempts() == 0)
-                .build();
+        clients = new TenantClients(
+                workload,
+                () -> context.cluster()
+                        .configureClient(scheduler, workload.retries(), context.site())
+                        .commandTransport(workload.commandTransport())
+                        .nodeSelector(entryNodes)
+                        .ownerRouting(workload.ownerRouting())
+                        .retryRefusedCalls(workload.retries().callAttempts() == 0));
         runner = new StepRunner(
                 context.clock(),
                 new Timers(scheduler, context.clock()),
                 new RandomValues(context.plan(), random.split()),
                 entryNodes,
-                new CheckedCommands(scheduler, client, context.checker(), random, workload),
+                new CheckedCommands(scheduler, clients, context.checker(), random, workload),
                 new CheckedPhones(runtime, trunkName, context.site(), context.checker()),
                 new MeasuredOnly<>(ActionStatistics::new),
                 context.plan().partition());
@@ -100,7 +102,7 @@ final class Generator {
     }
 
     void close() {
-        scheduler.runAndWait(client::close);
+        scheduler.runAndWait(clients::close);
         runtime.close();
     }
 
@@ -111,7 +113,12 @@ final class Generator {
         String callId = callIds.next();
         runner.commands()
                 .sendCommand(
-                        callId, RequestIds.generateId(), Command.hangup(), _ -> hangUpNextCall(callIds), failure -> {
+                        Tenants.ALL,
+                        callId,
+                        RequestIds.generateId(),
+                        Command.hangup(),
+                        _ -> hangUpNextCall(callIds),
+                        failure -> {
                             // The directive about a call's end or successor may still have been in flight.
                             if (failure.getCode().equals("call_superseded")) {
                                 hangUpNextCall(failure.getSuccessors().iterator());

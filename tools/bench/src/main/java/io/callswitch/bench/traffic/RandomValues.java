@@ -2,7 +2,9 @@ package io.callswitch.bench.traffic;
 
 import io.callswitch.bench.measurement.ActionTagCodec;
 import io.callswitch.bench.workload.Workload;
+import java.util.List;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** One generator thread's seeded draws. */
@@ -15,6 +17,7 @@ public final class RandomValues {
     private final WeightedChoice queues;
     private final @Nullable Companies companies;
     private final String textPool;
+    private final List<String> tenantsByQueue;
 
     public RandomValues(TrafficPlan plan, SplittableRandom random) {
         this.plan = plan;
@@ -25,6 +28,10 @@ public final class RandomValues {
                 : WeightedChoice.createZipf(
                         plan.workload().queues(),
                         plan.workload().distributions().queueExponent());
+        tenantsByQueue = IntStream.range(0, plan.workload().queues())
+                .mapToObj(plan.workload()::getTenantOfQueue)
+                .map(String::intern)
+                .toList();
         textPool = SyntheticText.generateText(plan.workload().payload().content(), TEXT_POOL_LENGTH, random);
     }
 
@@ -50,6 +57,10 @@ public final class RandomValues {
 
     int drawQueueIndex() {
         return queues.drawIndex(random);
+    }
+
+    String getTenantOfQueue(int queueIndex) {
+        return tenantsByQueue.get(queueIndex);
     }
 
     /** With companies, only the queue's own agents take its calls. */

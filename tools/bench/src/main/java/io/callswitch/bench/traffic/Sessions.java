@@ -153,12 +153,13 @@ final class Sessions {
     /** One customer. It is idle while it is in its conversation and runs no activity. A failed step abandons it. */
     private final class Session extends WeightedPool.Item {
         private final Flow flow;
-        private final Variables variables = new Variables(values);
+        private final Variables variables;
         private boolean teardownDue;
 
         Session(Flow flow) {
             super(values.drawLognormal(1, plan.workload().distributions().activitySigma()));
             this.flow = flow;
+            variables = new Variables(values, flow);
         }
 
         void continueConversation(boolean succeeded) {

@@ -75,11 +75,13 @@ record StepRunner(
             String callId = step.createsCall()
                     ? null
                     : variables.resolveTemplate(step.call()).toString();
-            String requestId = callId == null ? commands.generateCreationId() : RequestIds.generateId();
-            int entryNodeIndex =
-                    commands.knowsOwner(callId, requestId) ? ActionTagCodec.NO_ENTRY_NODE : entryNodes.reserveIndex();
+            String requestId = callId == null ? commands.generateCreationId(variables.tenant) : RequestIds.generateId();
+            int entryNodeIndex = commands.knowsOwner(variables.tenant, callId, requestId)
+                    ? ActionTagCodec.NO_ENTRY_NODE
+                    : entryNodes.reserveIndex();
             command = command.withUserData(startAction(step.getType().equals("attended_transfer"), entryNodeIndex));
             commands.sendCommand(
+                    variables.tenant,
                     callId,
                     requestId,
                     callId == null ? addCallFields(command) : command,
@@ -108,7 +110,9 @@ record StepRunner(
 
         /** A new caller gives up after some attempts, but a session in progress keeps trying. Each attempt is a new action. */
         private void handleRefusal(Step step, CallswitchException refusal) {
-            statistics.selectByTime(clock, scheduledMicros).recordRefusal(scheduledMicros, clock.getMicros());
+            statistics
+                    .selectByTime(clock, scheduledMicros)
+                    .recordRefusal(scheduledMicros, clock.getMicros(), variables.hasFlowTenant);
             if (mayGiveUp && index == 0 && ++refusalCount >= commands.getCallAttempts()) {
                 completion.onFinished(false);
                 return;

@@ -5,6 +5,7 @@ import io.callswitch.bench.measurement.RunClock;
 import io.callswitch.checker.Checker;
 import io.callswitch.client.Administration;
 import io.callswitch.launcher.TrunkRuntime;
+import io.callswitch.protocol.Tenants;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -62,13 +63,23 @@ public final class Traffic implements AutoCloseable {
         runOnEach(generator -> generator.sessions.setOtherSites(new OtherSites(generator.partner, threads)));
     }
 
+    public boolean hasTenants() {
+        return plan.workload().hasTenants();
+    }
+
     public TrunkFaults getTrunkFaults() {
         return trunkFaults;
     }
 
     /** Starts to set up the initial calls. */
     public void startFill() {
-        changeTrunks(administration::addTrunk);
+        if (hasTenants()) {
+            generators.forEach(generator -> administration
+                    .addTrunk(generator.getTrunkName(), Tenants.ALL)
+                    .join());
+        } else {
+            changeTrunks(administration::addTrunk);
+        }
         runOnEach(generator -> generator.sessions.startFill());
     }
 

@@ -1,5 +1,6 @@
 package io.callswitch.bench.traffic;
 
+import io.callswitch.bench.workload.Flow;
 import io.callswitch.bench.workload.Step;
 import io.callswitch.protocol.CallIds;
 import java.util.Arrays;
@@ -20,6 +21,12 @@ final class Variables {
     private static final Map<String, String> NAMES_BY_TEMPLATE = new ConcurrentHashMap<>();
     private static final AtomicInteger NEXT_INDEX = new AtomicInteger();
 
+    /** The public id of the tenant of the session's calls. */
+    final String tenant;
+
+    /** Whether that tenant is the flow's own, and not that of the queue. */
+    final boolean hasFlowTenant;
+
     private final int queueIndex;
     private RandomValues random;
     /** By {@link #getIndex}. */
@@ -27,9 +34,11 @@ final class Variables {
 
     private boolean payloadUsed;
 
-    Variables(RandomValues random) {
+    Variables(RandomValues random, Flow flow) {
         this.random = random;
         queueIndex = random.drawQueueIndex();
+        hasFlowTenant = flow.tenant() != null;
+        tenant = Objects.requireNonNullElse(flow.tenant(), random.getTenantOfQueue(queueIndex));
     }
 
     /** Continues on the thread that owns {@code newRandom}. */

@@ -9,6 +9,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The script of one customer's session: {@code setup}, then a conversation with activities, then {@code teardown}. With
@@ -16,8 +17,14 @@ import java.util.stream.Stream;
  *
  * @param crossNode whether the flow's rate counts only the sessions whose two calls have different owners
  * @param otherSiteFraction the fraction of the sessions whose {@code otherSite} steps run in another site
+ * @param tenant unless null, the tenant of all its calls
  */
-public record Flow(List<Step> setup, List<Step> teardown, boolean crossNode, double otherSiteFraction) {
+public record Flow(
+        List<Step> setup,
+        List<Step> teardown,
+        boolean crossNode,
+        double otherSiteFraction,
+        @Nullable String tenant) {
     private static final List<String> BUILT_IN_VARIABLES =
             List.of("agent_id", "other_agent_id", "queue", "other_queue", "number", "digit", "payload");
 

@@ -61,6 +61,7 @@ public record Limit(
         CROSS_SITE_BYTES_PER_EVENT,
 
         CAPACITY_FRACTION,
+        OTHER_TENANT_REFUSAL_COUNT,
         CATCH_UP_MS,
         CATCH_UP_RATE,
         LIVE_P99_MS,

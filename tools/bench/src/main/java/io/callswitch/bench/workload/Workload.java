@@ -8,6 +8,7 @@ import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import io.callswitch.client.CommandTransport;
 import io.callswitch.launcher.SiteDistance;
 import io.callswitch.launcher.SiteNetwork;
+import io.callswitch.protocol.Tenants;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,6 +24,8 @@ public record Workload(
         int agents,
         int queues,
         int companies,
+        boolean companyTenants,
+        Map<String, Map<String, Long>> tenants,
         double fillSeconds,
         double warmUpSeconds,
         CommandTransport commandTransport,
@@ -52,6 +55,7 @@ public record Workload(
                 companies == 0 || (companies > 0 && queues % companies == 0),
                 "companies",
                 "must be 0 or a divisor of queues, " + queues + ", but is " + companies);
+        checkKey(companies > 0 || !companyTenants, "company_tenants", "needs the key companies");
         checkKey(fillSeconds > 0, "fill_seconds", "must be positive");
         checkKey(warmUpSeconds >= 0, "warm_up_seconds", "must not be negative");
         checkRange(serverCores, 0, 1024, "server_cores");
@@ -72,6 +76,10 @@ public record Workload(
                         "names the flow " + name + ", but the flows are " + flows.keySet())));
         Map<String, Activity> usedActivities = selectUsedActivities(activities, phases);
         flows.forEach((name, flow) -> flow.checkVariables("flows." + name, usedActivities));
+        flows.forEach((name, flow) -> checkKey(
+                flow.tenant() == null || tenants.containsKey(flow.tenant()),
+                "flows." + name + ".tenant",
+                "must be a key of tenants, " + tenants.keySet()));
         checkCompanies(companies, flows, usedActivities, consumers);
         for (Fault fault : faults) {
             checkKey(
@@ -143,6 +151,8 @@ public record Workload(
                 agents,
                 queues,
                 companies,
+                companyTenants,
+                tenants,
                 fillSeconds,
                 warmUpSeconds,
                 commandTransport,
@@ -171,6 +181,15 @@ public record Workload(
                 siteLinks.stream()
                         .map(link -> new SiteDistance(link.sites(), link.roundTripMs(), link.mbitPerSecond() * scale))
                         .toList());
+    }
+
+    public boolean hasTenants() {
+        return companyTenants || !tenants.isEmpty();
+    }
+
+    /** Returns the tenant of the calls of a queue, unless their flow has its own. */
+    public String getTenantOfQueue(int queueIndex) {
+        return companyTenants ? "company-" + (queueIndex / (queues / companies) + 1) : Tenants.DEFAULT_ID;
     }
 
     public List<String> listSiteNames() {

@@ -36,6 +36,7 @@ public final class Workloads {
             "cluster-crash",
             "gray-failure",
             "overload",
+            "noisy-tenant",
             "three-sites",
             "site-loss",
             "every-command",

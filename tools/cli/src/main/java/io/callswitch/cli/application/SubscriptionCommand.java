@@ -117,6 +117,7 @@ public final class SubscriptionCommand {
                 output.printLine(result.toString());
             } else {
                 rows.forEach(SubscriptionCommand::summarizeGateways);
+                rows.forEach(SubscriptionCommand::qualifyApplication);
                 printStates(
                         output,
                         List.of("APPLICATION", "NAME", "PARTITIONS", "EXPIRED"),
@@ -133,6 +134,7 @@ public final class SubscriptionCommand {
             output.printLine(result.toString());
             return;
         }
+        qualifyApplication(result);
         for (String field : List.of("name", "application", "partitions", "order", "expired")) {
             output.printLine(field + ": " + Output.formatValue(result.path(field)));
         }
@@ -200,6 +202,17 @@ public final class SubscriptionCommand {
     @Command(name = "delete", description = "Delete a subscription and end its streams.")
     void deleteSubscription(@Mixin Target target, @Mixin Output output) {
         output.printResult(target.sendRequest("DELETE", "", null), "Subscription " + target.name + " is deleted.");
+    }
+
+    /** The result is a valid {@code --application}. */
+    private static void qualifyApplication(JsonNode subscription) {
+        if (subscription.has("tenant")) {
+            ((ObjectNode) subscription)
+                    .put(
+                            "application",
+                            subscription.path("tenant").asString() + "/"
+                                    + subscription.path("application").asString());
+        }
     }
 
     private static void summarizeGateways(JsonNode subscription) {

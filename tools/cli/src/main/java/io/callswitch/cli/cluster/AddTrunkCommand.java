@@ -22,7 +22,8 @@ import tools.jackson.databind.node.JsonNodeFactory;
         name = "add-trunk",
         description = {
             "Write a trunk's directory beside cluster.json, with a key that is valid only for that trunk's name.",
-            "If the cluster runs, commands may name the trunk at once, and otherwise once it has connected."
+            "If the cluster runs, commands may name the trunk at once, and otherwise once it has connected.",
+            "With --tenant, which needs the running cluster, only that tenant's calls may use the trunk."
         })
 public final class AddTrunkCommand implements Runnable {
     private static final Duration ADDITION_TIMEOUT = Duration.ofSeconds(3);
@@ -47,9 +48,15 @@ public final class AddTrunkCommand implements Runnable {
         connection.requireClusterFile();
         Path clusterFile = connection.getClusterFile();
         TlsFiles providedFiles = certificate == null ? null : certificate.toTlsFiles(ClusterFile.read(clusterFile));
+        if (connection.hasTenant()) {
+            // A trunk that connected first would belong to the default tenant, so no key is written before this.
+            try (CallswitchClient client = connection.createClient()) {
+                client.getAdministration().addTrunk(trunkName).join();
+            }
+        }
         Path configFile =
                 ClusterInitializer.addTrunk(clusterFile.resolveSibling(""), trunkName, keyVersion, providedFiles);
-        boolean added = tryAddToCluster();
+        boolean added = connection.hasTenant() || tryAddToCluster();
         output.printResult(
                 JsonNodeFactory.instance
                         .objectNode()

@@ -22,7 +22,10 @@ import tools.jackson.databind.JsonNode;
             "To rotate a token, create a second one for the application, deploy it, and revoke the first."
         })
 public final class TokenCommand {
-    @Command(name = "create", description = "Create a token and print it. It cannot be shown again.")
+    @Command(
+            name = "create",
+            description =
+                    "Create a token and print it. It cannot be shown again. It belongs to --tenant, or else to the tenant default.")
     void createToken(
             @Parameters(paramLabel = "APPLICATION", description = "The owner of request ids and subscriptions.")
                     String application,
@@ -53,7 +56,8 @@ public final class TokenCommand {
                     .createToken(
                             application,
                             scopes,
-                            new TokenOptions(Objects.requireNonNullElse(redact, List.of()), expiresAt))
+                            new TokenOptions(
+                                    Objects.requireNonNullElse(redact, List.of()), expiresAt, /* tenant= */ null))
                     .join();
             output.printResult(result, result.path("token").asString());
         }
@@ -67,8 +71,8 @@ public final class TokenCommand {
                 output.printLine(result.toString());
             } else {
                 output.printTable(
-                        List.of("TOKEN ID", "APPLICATION", "SCOPES", "CREATED", "REDACT", "EXPIRES"),
-                        List.of("token_id", "application", "scopes", "created_at", "redact", "expires_at"),
+                        List.of("TOKEN ID", "APPLICATION", "SCOPES", "CREATED", "REDACT", "EXPIRES", "TENANT"),
+                        List.of("token_id", "application", "scopes", "created_at", "redact", "expires_at", "tenant"),
                         result.path("tokens"));
             }
         }

@@ -34,8 +34,8 @@ public final class TrunksCommand implements Runnable {
 
     private void printTrunks(JsonNode trunks) {
         output.printTable(
-                List.of("TRUNK", "STATUS", "LOST LEGS", "ADOPTED LEGS"),
-                List.of("name", "status", "lost_leg_count", "adopted_leg_count"),
+                List.of("TRUNK", "STATUS", "LOST LEGS", "ADOPTED LEGS", "TENANT"),
+                List.of("name", "status", "lost_leg_count", "adopted_leg_count", "tenant"),
                 trunks);
         ArrayNode instances = JsonNodeFactory.instance.arrayNode();
         for (JsonNode trunk : trunks) {

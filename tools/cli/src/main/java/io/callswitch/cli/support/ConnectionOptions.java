@@ -53,6 +53,12 @@ public final class ConnectionOptions {
             description = "The certificate authority to trust with --url.")
     private @Nullable Path caCertificate;
 
+    @Option(
+            names = "--tenant",
+            paramLabel = "TENANT",
+            description = "Act as this tenant, or as all with '*'. Needs the admin scope or a token of all tenants.")
+    private @Nullable String tenant;
+
     private final Set<String> excludedNodeIds = new HashSet<>();
     private boolean clusterFileRequired;
 
@@ -78,6 +84,10 @@ public final class ConnectionOptions {
         return clusterOption.getClusterFile();
     }
 
+    public boolean hasTenant() {
+        return tenant != null;
+    }
+
     public boolean usesClusterFile() {
         return urls == null || (!hasOption("--url") && (clusterFileRequired || hasOption("--cluster")));
     }
@@ -93,7 +103,9 @@ public final class ConnectionOptions {
 
     public CallswitchClient createClient(Duration requestTimeout) {
         try {
-            return (usesClusterFile() ? configureFromFile() : configureFromUrls(Objects.requireNonNull(urls)))
+            ClientBuilder builder =
+                    usesClusterFile() ? configureFromFile() : configureFromUrls(Objects.requireNonNull(urls));
+            return (tenant == null ? builder : builder.tenant(tenant))
                     .requestTimeout(requestTimeout)
                     .build();
         } catch (IllegalArgumentException exception) {
