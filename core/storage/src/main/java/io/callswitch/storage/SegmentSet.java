@@ -56,7 +56,7 @@ final class SegmentSet {
                 }
             }
         };
-        worker.execute(deleteOldSpares, () -> createSpare(callback));
+        worker.execute(deleteOldSpares, () -> createSpare(/* fillWithZeros= */ true, callback));
     }
 
     WalSegment getOldest() {
@@ -93,6 +93,7 @@ final class SegmentSet {
         WalSegment current = getCurrent();
         totalBytes -= getFileBytes(current);
         current.writtenBytes += byteCount;
+        current.batchCount++;
         totalBytes += getFileBytes(current);
     }
 
@@ -100,10 +101,11 @@ final class SegmentSet {
     void advanceToSpare() {
         WalSegment spare = spares.poll();
         if (spare != null) {
+            boolean hadLargeBatches = hasLargeBatches(getCurrent());
             segments.add(spare);
             totalBytes += getFileBytes(spare);
             if (spare.number == lastPreparedNumber) {
-                createSpare(() -> {});
+                createSpare(/* fillWithZeros= */ !hadLargeBatches, () -> {});
             }
         }
     }
@@ -125,10 +127,16 @@ final class SegmentSet {
         }
     }
 
-    private void createSpare(Runnable callback) {
+    /** Zeros save a fixed time in each sync, but double the bytes that a growing log writes, which delays large batches more. */
+    private boolean hasLargeBatches(WalSegment segment) {
+        return segment.batchCount > 0 && segment.writtenBytes / segment.batchCount >= settings.initialSegmentBytes();
+    }
+
+    private void createSpare(boolean fillWithZeros, Runnable callback) {
         var spare = new WalSegment(++lastPreparedNumber, nextPreallocatedBytes, 0);
         nextPreallocatedBytes = Math.min(2 * nextPreallocatedBytes, settings.maxSegmentBytes());
-        changeDirectory(() -> writeZeros(spare.number, spare.preallocatedBytes), () -> {
+        int zeroCount = fillWithZeros ? spare.preallocatedBytes : settings.initialSegmentBytes();
+        changeDirectory(() -> writeZeros(spare.number, zeroCount), () -> {
             spares.add(spare);
             callback.run();
         });

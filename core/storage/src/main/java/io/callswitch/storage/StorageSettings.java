@@ -3,7 +3,7 @@ package io.callswitch.storage;
 /**
  * The sizes and intervals of a {@link WalStorage}.
  *
- * @param initialSegmentBytes the size of a process's first segment, which doubles with each new one
+ * @param initialSegmentBytes the size of a process's first segment, which doubles with each new one. A batch of this size counts as large.
  * @param maxSegmentBytes the size at which the doubling ends and segments are recycled
  * @param garbageSlackBytes how far the log may exceed three times its live entries before they are copied forward
  * @param copyStepBytes the size of the entries that one step copies forward

@@ -6,6 +6,8 @@ final class WalSegment {
     final int preallocatedBytes;
     /** The end of the last closed batch. */
     int writtenBytes;
+    /** The number of batches that this process has written. */
+    int batchCount;
     /** The size of the entry records that some group's index still points to. */
     long liveBytes;
 

@@ -5,12 +5,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import io.callswitch.runtime.DiskFile;
 import io.callswitch.storage.GroupStore.SnapshotHeader;
 import io.callswitch.storage.Storage.Position;
 import io.callswitch.storage.proto.LogEntry;
+import java.util.Collections;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class DurabilityTest {
     private final StorageFixture fixture = new StorageFixture(1);
@@ -43,6 +48,24 @@ class DurabilityTest {
             } while (!workload.node.tryRecover());
             workload.verifyRecoveredState();
         }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"100, 4096", "1100, 1024"})
+    void fillsSpareSegmentsWithZerosOnlyForSmallBatches(int payloadBytes, long expectedSpareBytes) {
+        GroupStore group = fixture.restart().openGroup(0);
+        List<LogEntry> entries = Collections.nCopies(80, createEntry(1, "x".repeat(payloadBytes)));
+        for (LogEntry entry : entries) {
+            group.appendEntry(entry);
+            fixture.awaitSync();
+        }
+        fixture.awaitIdle();
+
+        long spareNumber = DataDirectory.listSegmentNumbers(fixture.disk).getLast();
+        try (DiskFile spare = fixture.disk.openFile(DataDirectory.getSegmentPath(spareNumber))) {
+            assertThat(spare.getSize()).isEqualTo(expectedSpareBytes);
+        }
+        assertThat(fixture.readLog(fixture.restart().openGroup(0))).isEqualTo(entries);
     }
 
     @Test
