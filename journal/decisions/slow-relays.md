@@ -7,3 +7,4 @@
 3. How many gateways does `outsourcer` need, and what saturates first then?
 4. Is the memory flat once closed calls expire?
 5. On the final code: do the large workloads, `three-sites`, a site's loss and `backlog` hold their limits, and how do Kafka and 0.3.0 compare?
+6. Which tuning gives Kafka its lowest p99 over the three sites?
