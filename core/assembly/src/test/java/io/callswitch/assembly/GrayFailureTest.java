@@ -92,13 +92,22 @@ class GrayFailureTest {
     }
 
     @Test
-    void noWorkReturnsToANodeWhileItsHostIsStarved() {
-        var machine = cluster.simulation.getMachine("gateway-2");
-        meter.measureStallMicros(() -> machine.setWorkerDelay(new DelayRange(200_000, 300_000)), 3 * SECOND);
-        meter.measureStallMicros(() -> machine.setWorkerDelay(new DelayRange(25_000, 35_000)), 25 * SECOND);
-        assertThat(cluster.readStatus().warnings()).singleElement().asString().startsWith("gateway-2 recently was");
+    void starvedNodeIsSlowBesideBusyNodesUntilItsHostRecovers() {
+        cluster.switchIds.forEach(
+                nodeId -> cluster.simulation.getMachine(nodeId).setSaturated(true));
+        var machine = cluster.simulation.getMachine("switch-2");
+        meter.measureStallMicros(() -> machine.setWorkerDelay(new DelayRange(80_000, 100_000)), 5 * SECOND);
+        assertThat(cluster.readStatus().warnings()).isEmpty();
 
-        meter.measureStallMicros(() -> machine.setWorkerDelay(new DelayRange(100, 200)), 10 * SECOND);
+        meter.measureStallMicros(() -> machine.setStealFraction(0.6), 5 * SECOND);
+        assertThat(cluster.readStatus().warnings()).singleElement().asString().contains("its host withheld");
+
+        cluster.switchIds.forEach(
+                nodeId -> cluster.simulation.getMachine(nodeId).setSaturated(false));
+        meter.measureStallMicros(() -> machine.setWorkerDelay(new DelayRange(100, 200)), 25 * SECOND);
+        assertThat(cluster.readStatus().warnings()).singleElement().asString().startsWith("switch-2 recently was");
+
+        meter.measureStallMicros(() -> machine.setStealFraction(0), 10 * SECOND);
         assertThat(cluster.readStatus().warnings()).isEmpty();
     }
 

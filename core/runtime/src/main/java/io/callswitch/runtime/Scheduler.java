@@ -23,6 +23,11 @@ public interface Scheduler {
         return 0;
     }
 
+    /** Returns the part of the machine's demand for CPU time that its host has withheld since the previous call, or 0 if that is not measured. */
+    default double sampleStealFraction() {
+        return 0;
+    }
+
     RandomGenerator getRandom();
 
     /** Runs {@code task} on this thread, after the tasks that the calling thread submitted earlier. */

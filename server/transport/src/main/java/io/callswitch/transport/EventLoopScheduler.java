@@ -39,6 +39,7 @@ public final class EventLoopScheduler implements Scheduler, AutoCloseable {
     private final ParallelRunner parallelRunner;
     private final List<ThreadWorker> workers = new CopyOnWriteArrayList<>();
     private volatile @Nullable InlineWorker inlineWorker;
+    private @Nullable CpuTicks cpuTicks;
     private volatile @Nullable ChildLoops childLoops;
     private volatile int childLoopCount = 1;
 
@@ -118,6 +119,13 @@ public final class EventLoopScheduler implements Scheduler, AutoCloseable {
     public long getWallMicros() {
         Instant now = Instant.now();
         return now.getEpochSecond() * 1_000_000 + now.getNano() / 1000;
+    }
+
+    @Override
+    public double sampleStealFraction() {
+        CpuTicks previousTicks = cpuTicks;
+        cpuTicks = CpuTicks.readTicks();
+        return previousTicks == null ? 0 : cpuTicks.getStolenPartOfDemand(previousTicks);
     }
 
     /** {@inheritDoc} With child loops, it is the time of the busiest of all their threads and this one. */

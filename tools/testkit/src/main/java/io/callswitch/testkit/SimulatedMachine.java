@@ -21,6 +21,7 @@ public final class SimulatedMachine {
     private long wallOffsetMicros = WALL_ORIGIN_MICROS;
     private boolean saturated;
     private long saturatedMicros;
+    private double stealFraction;
     private long saturationChangeMicros;
     private Release release = Release.CURRENT;
     private @Nullable SimulatedProcess process;
@@ -106,6 +107,15 @@ public final class SimulatedMachine {
     /** Sets the duration of each worker task, and so of a sync. The default is 50 to 1,000 us. */
     public void setWorkerDelay(DelayRange delay) {
         workerDelay = delay;
+    }
+
+    /** Sets what the machine reports. Its speed does not change. */
+    public void setStealFraction(double fraction) {
+        stealFraction = fraction;
+    }
+
+    double getStealFraction() {
+        return stealFraction;
     }
 
     /** While {@code newSaturated}, the machine's threads report that they are always busy. Their speed does not change. */

@@ -45,6 +45,11 @@ final class SimulatedScheduler implements Scheduler {
     }
 
     @Override
+    public double sampleStealFraction() {
+        return process.getMachine().getStealFraction();
+    }
+
+    @Override
     public long getBusyMicros() {
         return process.getMachine().getSaturatedMicros();
     }

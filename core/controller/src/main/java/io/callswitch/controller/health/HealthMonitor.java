@@ -47,7 +47,7 @@ public final class HealthMonitor {
     private final BiConsumer<String, HealthProbe> probeSender;
     private final Map<String, Neighbor> neighbors = new LinkedHashMap<>();
     private final HealthTracker tracker = new HealthTracker();
-    private final HostDelay hostDelay = new HostDelay();
+    private final StealTime stealTime;
     private final OffsetLag deliveryLag = new OffsetLag();
     private final OffsetLag feedLag = new OffsetLag();
     private final Utilization coreUtilization = new Utilization();
@@ -101,6 +101,7 @@ public final class HealthMonitor {
         this.replication = replication;
         this.maxRoundTripMicros = maxRoundTripMicros;
         this.probeSender = probeSender;
+        this.stealTime = new StealTime(scheduler::sampleStealFraction);
         this.previousTickMicros = scheduler.getMonotonicMicros();
 
         Metrics metrics = environment.metrics();
@@ -116,6 +117,10 @@ public final class HealthMonitor {
                     samples.add(delays.deliveryMicros() / 1e6, "delivery");
                     samples.add(delays.feedMicros() / 1e6, "feed");
                 });
+        metrics.registerGauge(
+                "node_steal_ratio",
+                "The recent part of the machine's demand for CPU time that its host withholds.",
+                stealTime::getFraction);
         metrics.registerGauge(
                 "node_slow",
                 "1 if the node is or recently was much slower than its peers, so that its work has moved.",
@@ -212,7 +217,7 @@ public final class HealthMonitor {
                         activity.getFeedOffset() == 0 ? 0 : getMinNeighborOffset(),
                         activity.getFeedOffset(),
                         nowMicros));
-        hostDelay.addSample(Math.max(delays.peerMicros(), delays.diskMicros()));
+        stealTime.onTick();
         // A neighbor's report is a tick old, so only a decaying peak shows that it has shared a brief stall.
         peakDelayMicros = Math.max(delays.getOwnMicros(), peakDelayMicros * 9 / 10);
         hadStreams = getHealth() == Health.DEGRADED ? hadStreams : activity.getConsumerCount() > 0;
@@ -263,9 +268,10 @@ public final class HealthMonitor {
         List<HealthProbe> probes = neighbors.values().stream()
                 .map(neighbor -> neighbor.isMeasured() ? neighbor.getLatestProbe() : Baselines.UNREACHABLE)
                 .toList();
-        boolean starved = hostDelay.isStarved(probes);
-        // Streams that wait on a starved host are better off on any other, however busy that is.
-        long baselineMicros = starved && delays.areMostlyOfStreams()
+        boolean starved = stealTime.isStarved(probes);
+        // Work that waits on a starved host is better off on any other, however busy that is. Streams move only for
+        // their own delay.
+        long baselineMicros = starved && (delays.areMostlyOfStreams() || !hadStreams)
                 ? 0
                 : Baselines.estimateDelayMicros(getMaxUtilization(), delays.areMostlyOfStreams(), probes);
         if (starved) {
@@ -286,6 +292,10 @@ public final class HealthMonitor {
                                     delays.deliveryMicros() / 1000,
                                     delays.feedMicros() / 1000,
                                     baselineMicros / 1000);
+            if (starved) {
+                degradationCause +=
+                        ", and its host withheld %.0f%% of its CPU time".formatted(100 * stealTime.getFraction());
+            }
             LOGGER.warn(
                     "{} is degraded at {}% utilization: {}",
                     nodeId, Math.round(100 * getMaxUtilization()), degradationCause);
@@ -298,7 +308,7 @@ public final class HealthMonitor {
         HealthProbe probe = HealthProbe.newBuilder()
                 .setSentMicros(nowMicros)
                 .setPeakDelayMicros(peakDelayMicros)
-                .setMeanDelayMicros(hostDelay.getMeanMicros())
+                .setStealFraction((float) stealTime.getFraction())
                 .setUtilization((float) coreUtilization.getFraction())
                 .setMaxUtilization((float) getMaxUtilization())
                 .setAvoidsWork(getHealth() != Health.HEALTHY)

@@ -5,35 +5,26 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.callswitch.controller.proto.HealthProbe;
 import io.callswitch.protocol.Health;
 import java.util.List;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-class HostDelayTest {
+class StealTimeTest {
     private static final long TICK_MICROS = 100_000;
 
-    private final HostDelay delay = new HostDelay();
-
     @ParameterizedTest
-    @CsvSource({"20000,3000,true", "20000,12000,false", "6000,500,false"})
-    void hostIsStarvedOnlyBesideFasterNeighbors(long sampleMicros, long neighborMicros, boolean expected) {
-        for (int count = 0; count < 100; count++) {
-            delay.addSample(sampleMicros);
+    @CsvSource({"0.6,0.2,100,true", "0.6,0.5,100,false", "0.3,0,100,false", "1,0,5,false"})
+    void hostIsStarvedAfterALastingShortageBesideFasterNeighbors(
+            double fraction, float neighborFraction, int tickCount, boolean expected) {
+        var stealTime = new StealTime(() -> fraction);
+        for (int count = 0; count < tickCount; count++) {
+            stealTime.onTick();
         }
         HealthProbe neighbor =
-                HealthProbe.newBuilder().setMeanDelayMicros(neighborMicros).build();
+                HealthProbe.newBuilder().setStealFraction(neighborFraction).build();
 
-        assertThat(delay.isStarved(List.of(neighbor, neighbor))).isEqualTo(expected);
-        assertThat(delay.isStarved(List.of(neighbor, Baselines.UNREACHABLE))).isFalse();
-    }
-
-    @Test
-    void onePauseIsNoStarvation() {
-        delay.addSample(5_000_000);
-
-        assertThat(delay.isStarved(
-                        List.of(HealthProbe.newBuilder().setMeanDelayMicros(0).build())))
-                .isFalse();
+        assertThat(stealTime.isStarved(List.of(neighbor, Baselines.UNREACHABLE)))
+                .isEqualTo(expected);
+        assertThat(stealTime.isStarved(List.of(Baselines.UNREACHABLE))).isFalse();
     }
 
     @ParameterizedTest
