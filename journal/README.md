@@ -134,6 +134,8 @@ the code and names the tests of its time; [the manual](../README.md#documentatio
 [unique-offsets-and-ids](decisions/unique-offsets-and-ids.md),
 [credential-changes](decisions/credential-changes.md),
 [operator-security](decisions/operator-security.md),
+[redaction](decisions/redaction.md),
+[command-tickets](decisions/command-tickets.md),
 [tls](decisions/tls.md),
 [node-jvm](decisions/node-jvm.md),
 [node-jvm-data-path](decisions/node-jvm-data-path.md),

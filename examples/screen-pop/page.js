@@ -51,9 +51,8 @@ async function followEvents() {
 
 /** @param {string} legId */
 async function hangUpLeg(legId) {
-  const card = cards.get(legId);
   try {
-    if (card) await commands?.sendCommand(card.callId, { type: "hangup", leg_id: legId });
+    await commands?.sendLegCommand(legId, { type: "hangup" });
   } catch (error) {
     showStatus(`Not hung up: ${/** @type {Error} */ (error).message}`);
   }

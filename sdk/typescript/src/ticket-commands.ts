@@ -10,6 +10,8 @@ export interface TicketCommandOptions extends Pick<ClientOptions, "requestTimeou
   getTicket: () => Promise<string>;
 }
 
+type CommandSender = (client: CallswitchClient) => Promise<api.CommandResult>;
+
 /** Sends an agent's commands with no token, as a browser page should. It replaces its ticket when that has expired. */
 export class TicketCommandClient {
   readonly #options: TicketCommandOptions;
@@ -23,11 +25,21 @@ export class TicketCommandClient {
   /** Resolves once the command's result event is saved. It takes effect at most once, also across two tickets. */
   async sendCommand(callId: string, command: api.Command, options?: RequestOptions): Promise<api.CommandResult> {
     const request = { ...command, request_id: command.request_id ?? generateRequestId() };
+    return this.#sendWithRenewal((client) => client.sendCommand(callId, request, options));
+  }
+
+  /** The same, for the call that has the leg `legId` when the command runs. */
+  async sendLegCommand(legId: string, command: api.CommandToLeg, options?: RequestOptions): Promise<api.CommandResult> {
+    const request = { ...command, request_id: command.request_id ?? generateRequestId() };
+    return this.#sendWithRenewal((client) => client.sendLegCommand(legId, request, options));
+  }
+
+  async #sendWithRenewal(send: CommandSender): Promise<api.CommandResult> {
     try {
-      return await this.#sendWithTicket(callId, request, options);
+      return await this.#sendWithTicket(send);
     } catch (error) {
       if (!isUnauthorized(error)) throw error;
-      return this.#sendWithTicket(callId, request, options).catch((laterError: unknown) => {
+      return this.#sendWithTicket(send).catch((laterError: unknown) => {
         // Only the owner's answer settles an earlier attempt that may have taken effect.
         const isSettled = laterError instanceof CallswitchError && laterError.outcome === "rejected";
         throw error.outcome === "unknown" && !isSettled ? error : laterError;
@@ -35,12 +47,12 @@ export class TicketCommandClient {
     }
   }
 
-  async #sendWithTicket(callId: string, command: api.Command, options?: RequestOptions): Promise<api.CommandResult> {
+  async #sendWithTicket(send: CommandSender): Promise<api.CommandResult> {
     const pendingClient = (this.#client ??= this.#createClient());
     let client: CallswitchClient | undefined;
     try {
       client = await pendingClient;
-      return await client.sendCommand(callId, command, options);
+      return await send(client);
     } catch (error) {
       if ((!client || isUnauthorized(error)) && this.#client === pendingClient) this.#client = undefined;
       throw error;

@@ -73,6 +73,20 @@ test("an agent who has left a call gets the outcomes of its retries, and can sen
   await server.sendCommand(customer.call_id, { type: "hangup", request_id: "leave" });
 });
 
+test("a command by leg id is checked against the leg's present call", async () => {
+  const [customer, agent] = [await createCall(), await createCall("a12")];
+  const page = createPage("a12", ["mute", "unmute"]);
+  await assert.rejects(page.sendLegCommand(customer.leg_id, { type: "mute" }), FORBIDDEN);
+
+  await server.sendCommand(customer.call_id, { type: "bridge", other_call_id: agent.call_id });
+  await page.sendLegCommand(customer.leg_id, { type: "mute" });
+  await assert.rejects(page.sendLegCommand(customer.leg_id, { type: "hangup" }), FORBIDDEN);
+
+  await server.sendLegCommand(customer.leg_id, { type: "blind_transfer", agent_id: "a13", trunk: "manual" });
+  await assert.rejects(page.sendLegCommand(customer.leg_id, { type: "unmute" }), FORBIDDEN);
+  await createPage("a13", ["unmute"]).sendLegCommand(customer.leg_id, { type: "unmute" });
+});
+
 test("a join needs the agent in both calls, in one shard or in two", async () => {
   const page = createPage("a4", ["conference"]);
   const own = await createCall("a4");
