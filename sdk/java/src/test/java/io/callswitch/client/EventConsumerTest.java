@@ -17,6 +17,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -177,6 +178,34 @@ class EventConsumerTest extends ScriptedCluster {
             Thread.sleep(1_000);
 
             assertThat(disconnectReasons).isEmpty();
+        }
+    }
+
+    @Test
+    void opensFewConnectionsToManySilentGateways() throws Exception {
+        List<ScriptedNode> others = Stream.generate(ScriptedNode::new).limit(8).toList();
+        others.forEach(ScriptedNode::pause);
+        try (var client = configureClient()
+                .gatewayUrls(Stream.concat(Stream.of(first), others.stream())
+                        .map(ScriptedNode::getUrl)
+                        .toList())
+                .failoverTimeout(Duration.ofMillis(100))
+                .build()) {
+            var consumer = configureStream(client).start(this::recordEvent);
+            first.takeRequest().startStream(0, 41);
+            consumer.getReadiness().join();
+            first.pause();
+
+            waitUntil(() -> others.stream().anyMatch(other -> other.getConnectionCount() > 0));
+            Thread.sleep(500);
+
+            // A busy machine may extend the sleep past the timeout of the first probes.
+            assertThat(others).allMatch(other -> other.getConnectionCount() <= 2);
+            assertThat(others)
+                    .filteredOn(other -> other.getConnectionCount() > 0)
+                    .hasSizeLessThanOrEqualTo(4);
+        } finally {
+            others.forEach(ScriptedNode::close);
         }
     }
 

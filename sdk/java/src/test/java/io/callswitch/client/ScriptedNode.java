@@ -35,6 +35,7 @@ import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import tools.jackson.databind.JsonNode;
 
 /** A loopback server whose responses a test gives one by one. It answers health probes itself unless it is paused. */
@@ -43,6 +44,7 @@ final class ScriptedNode implements AutoCloseable {
     private final EventLoopGroup loop = new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
     private final BlockingQueue<Exchange> exchanges = new LinkedBlockingQueue<>();
     private final Channel listener;
+    private final AtomicInteger connectionCount = new AtomicInteger();
     private volatile boolean paused;
     private volatile String probeResponse = "{}";
 
@@ -53,6 +55,7 @@ final class ScriptedNode implements AutoCloseable {
                 .childHandler(new ChannelInitializer<>() {
                     @Override
                     protected void initChannel(Channel channel) {
+                        connectionCount.incrementAndGet();
                         channel.pipeline()
                                 .addLast(new HttpServerCodec(), new HttpObjectAggregator(1 << 20), new Handler());
                     }
@@ -64,6 +67,10 @@ final class ScriptedNode implements AutoCloseable {
 
     URI getUrl() {
         return URI.create("http://127.0.0.1:" + ((InetSocketAddress) listener.localAddress()).getPort());
+    }
+
+    int getConnectionCount() {
+        return connectionCount.get();
     }
 
     void pause() {

@@ -9,6 +9,9 @@ import io.netty.channel.EventLoopGroup;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.net.URI;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -33,6 +36,9 @@ public final class Consumers {
     /** The first check opens a connection, which waits behind a storm of streams. Its delay says nothing about those that are open. */
     private static final int FIRST_ANSWER_CHECK_COUNT = 10;
 
+    /** Probes of all other gateways would give each of them a connection from every client, just when one is slow. */
+    private static final int MAX_COMPARED_GATEWAY_COUNT = 4;
+
     private final EventLoopGroup loops;
     private final Requests requests;
     private final EndpointGroup gateways;
@@ -40,6 +46,10 @@ public final class Consumers {
     private final ExecutorService handlerExecutor =
             Executors.newCachedThreadPool(new DefaultThreadFactory("callswitch-handler", true));
     private final Set<EventConsumer> running = ConcurrentHashMap.newKeySet();
+
+    /** The gateways in this client's own random order, of which it compares the first ones. */
+    private final List<Endpoint> shuffledGateways;
+
     private boolean monitoring;
 
     /** The first check moves the streams that connected before the sites were known. */
@@ -52,6 +62,8 @@ public final class Consumers {
         this.requests = requests;
         this.gateways = gateways;
         this.policy = policy;
+        shuffledGateways = new ArrayList<>(gateways.endpoints());
+        Collections.shuffle(shuffledGateways);
     }
 
     public ConsumerBuilder createBuilder(@Nullable String subscriptionName, Filter filter) {
@@ -152,20 +164,25 @@ public final class Consumers {
                 });
     }
 
-    /** Unless most other gateways answer within {@code timeout}, the cluster or this client is overloaded. */
+    /** Unless most compared gateways answer within {@code timeout}, the cluster or this client is overloaded. */
     private void leaveIfOthersAreFast(Endpoint gateway, Duration timeout) {
-        int otherCount = gateways.endpoints().size() - 1;
-        probeOtherGateways(gateway, timeout, otherCount / 2 + 1, () -> {
+        probeOtherGateways(gateway, timeout, countComparedGateways() / 2 + 1, () -> {
             gateway.setDegraded(true);
             running.forEach(consumer -> consumer.failOverFrom(gateway));
         });
     }
 
-    /** Runs {@code onAnswered} if {@code minAnswerCount} gateways other than {@code gateway} answer within {@code timeout}. */
+    private int countComparedGateways() {
+        return Math.min(gateways.endpoints().size() - 1, MAX_COMPARED_GATEWAY_COUNT);
+    }
+
+    /** Runs {@code onAnswered} if {@code minAnswerCount} of the compared gateways other than {@code gateway} answer within {@code timeout}. */
     private void probeOtherGateways(Endpoint gateway, Duration timeout, int minAnswerCount, Runnable onAnswered) {
         var missingAnswerCount = new AtomicInteger(minAnswerCount);
-        gateways.endpoints().stream()
+        shuffledGateways.stream()
                 .filter(other -> !other.equals(gateway))
+                .sorted(Comparator.comparing(other -> !other.isHealthy() || other.isRemote()))
+                .limit(MAX_COMPARED_GATEWAY_COUNT)
                 .forEach(other -> requests.probeLiveness(other, timeout).thenAccept(alive -> {
                     if (alive && missingAnswerCount.decrementAndGet() == 0) {
                         onAnswered.run();
@@ -211,7 +228,7 @@ public final class Consumers {
     }
 
     /**
-     * Unless half of the other gateways answer in the time in which {@code gateway} does not, all are overloaded, and new connections
+     * Unless half of the compared gateways answer in the time in which {@code gateway} does not, all are overloaded, and new connections
      * would only add to that. Their probes overlap the second half of its {@code probe}, so they do not delay a failover.
      */
     private void leaveIfOnlyItIsSilent(
@@ -222,7 +239,7 @@ public final class Consumers {
         probeOtherGateways(
                 gateway,
                 timeout,
-                gateways.endpoints().size() / 2,
+                (countComparedGateways() + 1) / 2,
                 () -> probe.thenAccept(alive -> {
                     if (!alive && !closed && !gateway.hasProgressedSince(startNanos)) {
                         requests.reportFailure(gateway, startNanos);

@@ -4,6 +4,8 @@ import io.callswitch.client.model.CallswitchException;
 import io.netty.channel.EventLoop;
 import io.netty.handler.codec.http.HttpMethod;
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -13,6 +15,8 @@ import tools.jackson.databind.JsonNode;
 /** Takes failing nodes out of rotation until their {@code /readyz} succeeds. Confined to one event loop. */
 @SuppressWarnings("FutureReturnValueIgnored") // Timers are never cancelled, and a probe cannot fail.
 final class HealthChecks {
+    static final String LIVENESS_PATH = "/healthz";
+
     private static final long PROBE_INTERVAL_MILLIS = 250;
     private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(2);
 
@@ -20,6 +24,10 @@ final class HealthChecks {
     // Probes have their own connections, so that they never wait behind requests.
     private final HttpConnections connections;
     private final Consumer<Endpoint> onReadyWithoutResponses;
+
+    /** Checks of a slow node share one request that outlives their timeouts. Each would otherwise add a TLS handshake to its load. */
+    private final Map<Endpoint, CompletableFuture<Optional<JsonNode>>> livenessProbes = new HashMap<>();
+
     private boolean closed;
 
     /** {@code onReadyWithoutResponses} gets a node that is ready but answered no request meanwhile, as over a half-open socket. */
@@ -53,6 +61,21 @@ final class HealthChecks {
         if (closed) {
             return CompletableFuture.completedFuture(Optional.empty());
         }
+        if (!path.equals(LIVENESS_PATH)) {
+            return sendProbe(endpoint, path, timeout);
+        }
+        CompletableFuture<Optional<JsonNode>> pending = livenessProbes.get(endpoint);
+        if (pending == null || pending.isDone()) {
+            pending = sendProbe(endpoint, path, timeout.compareTo(PROBE_TIMEOUT) > 0 ? timeout : PROBE_TIMEOUT);
+            livenessProbes.put(endpoint, pending);
+        }
+        CompletableFuture<Optional<JsonNode>> result = pending.copy();
+        loop.schedule(() -> result.complete(Optional.empty()), timeout.toNanos(), TimeUnit.NANOSECONDS);
+        return result;
+    }
+
+    /** The timeout closes the connection. */
+    private CompletableFuture<Optional<JsonNode>> sendProbe(Endpoint endpoint, String path, Duration timeout) {
         var result = new CompletableFuture<Optional<JsonNode>>();
         var attempt = new Attempt(endpoint) {
             @Override

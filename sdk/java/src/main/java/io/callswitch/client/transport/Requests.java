@@ -107,7 +107,7 @@ public final class Requests {
 
     /** Returns whether the process of {@code endpoint} responds within {@code timeout}. Call it on the event loop. */
     public CompletableFuture<Boolean> probeLiveness(Endpoint endpoint, Duration timeout) {
-        return healthChecks.probe(endpoint, "/healthz", timeout);
+        return healthChecks.probe(endpoint, HealthChecks.LIVENESS_PATH, timeout);
     }
 
     /** Returns whether {@code endpoint} takes new streams, and says so within {@code timeout}. Call it on the event loop. */
