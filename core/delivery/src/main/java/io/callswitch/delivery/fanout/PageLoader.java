@@ -80,7 +80,8 @@ final class PageLoader {
     List<EventPage> takePages(ReaderGroup group, long limitOffset, Lane lane) {
         List<EventPage> pages = new ArrayList<>();
         long offset = group.getOffset();
-        for (long byteCount = 0; offset < limitOffset && byteCount < group.getStepBytes(); ) {
+        long stepBytes = group.getStepBytes(recentPages.getSharedBytes());
+        for (long byteCount = 0; offset < limitOffset && byteCount < stepBytes; ) {
             EventPage page = takePage(offset + 1);
             if (page == null) {
                 break;

@@ -36,6 +36,7 @@ final class ReaderGroup {
     private static final int SCANNED_BYTES_PER_MICROSECOND = 30_000;
 
     private static final int MAX_STEP_FACTOR = 4;
+    private static final int RECENT_STEP_COUNT = 6;
     private static final int MAX_SEARCHED_CALL_COUNT = 256;
 
     private static final int MICROS_PER_MOVED_STREAM = 2;
@@ -111,10 +112,15 @@ final class ReaderGroup {
         return countReaders() == 0;
     }
 
-    /** A lagging group that selects few events makes larger steps, which the helper threads can share. */
-    long getStepBytes() {
-        double factor = live ? 1 : Math.min(MAX_STEP_FACTOR, Math.floor(1 / index.getSelectedFraction()));
-        return ((long) factor) * context.settings().stepBytes();
+    /**
+     * The helper threads share a large step better, since it ends only with their last part. A lagging group makes large steps if it
+     * selects few events, or if the feed is so fast that it could not gain on it otherwise. {@code recentBytes} is the feed's last 200 ms.
+     */
+    long getStepBytes(long recentBytes) {
+        long minStepBytes = context.settings().stepBytes();
+        double factor =
+                Math.max(1 / index.getSelectedFraction(), (double) recentBytes / RECENT_STEP_COUNT / minStepBytes);
+        return (live ? 1 : (long) Math.min(MAX_STEP_FACTOR, factor)) * minStepBytes;
     }
 
     boolean hasPendingEvents() {

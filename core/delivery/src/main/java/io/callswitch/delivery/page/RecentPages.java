@@ -57,6 +57,11 @@ public final class RecentPages {
         return totalBytes;
     }
 
+    /** Returns the size of the events of the last {@link #SHARING_MICROS} in which any arrived. */
+    public synchronized long getSharedBytes() {
+        return sharedBytes;
+    }
+
     /** Returns the offset before the first retained event. All later ones are here. */
     public synchronized long getFloorOffset() {
         return entriesByFirstOffset.isEmpty() ? endOffset : entriesByFirstOffset.firstKey() - 1;
