@@ -406,6 +406,9 @@ test("a tenant is created, read, changed and deleted", async () => {
   assert.deepEqual(await http.sendRequest("getTenant", { parameters }), { id: "acme", max_calls: 10 });
   await http.sendRequest("deleteTenant", { parameters });
   assert.deepEqual(await http.sendRequest("listTenants"), { tenants: [{ id: "default" }] });
+  await http.sendRequest("putTenant", { parameters, body: {}, expectedStatus: 409 });
+  await http.sendRequest("putTenant", { parameters: { ...parameters, restore: true }, body: {} });
+  await http.sendRequest("deleteTenant", { parameters });
 });
 
 test("each operation requires the documented scopes", async () => {

@@ -84,10 +84,10 @@ export function registerCredentialTests(api: Application): void {
     for (const scope of ["metrics", "events", "commands", "trunk", "admin"]) {
       const application = await api.createApplication([scope]);
       for (const [template, operations] of Object.entries(paths)) {
-        if (!template.startsWith("/v1/") || template === "/v1/cluster") continue;
+        if (!template.startsWith("/v1/")) continue;
         const path = template.replace("{call_id}", call_id).replace(/{\w+}/, "absent");
         for (const [method, { security = [] }] of Object.entries(operations)) {
-          if (method === "parameters" || security.some(({ token }) => token?.includes(scope))) continue;
+          if (method === "parameters" || security.some(({ token }) => token?.length === 0 || token?.includes(scope))) continue;
           const { status } = await application.sendRequest(method.toUpperCase(), path);
           assert.equal(status, 403, `${scope}: ${method} ${path}`);
         }

@@ -654,6 +654,10 @@ paths:
       tags: [administration]
       security: [{token: [admin]}]
       parameters:
+        - name: restore
+          in: query
+          description: Accepts the id of a deleted tenant, whose remaining calls, events and subscriptions the tenant then has.
+          schema: {type: boolean, default: false}
         - $ref: '#/components/parameters/expected_version'
       requestBody:
         content: {application/json: {schema: {$ref: '#/components/schemas/TenantLimits'}}}

@@ -180,9 +180,9 @@ public final class ClusterAdmin {
                 callback));
     }
 
-    /** Adds a tenant, or replaces all of its limits. */
-    public void putTenant(TenantRecord tenant, Consumer<Result<Long>> callback) {
-        changeState(state -> TenantRegistry.computePut(state, tenant), Completion.IMMEDIATE, callback);
+    /** Adds a tenant, or replaces all of its limits. The id of a deleted tenant is refused unless {@code mayRestore} is true. */
+    public void putTenant(TenantRecord tenant, boolean mayRestore, Consumer<Result<Long>> callback) {
+        changeState(state -> TenantRegistry.computePut(state, tenant, mayRestore), Completion.IMMEDIATE, callback);
     }
 
     /** Refuses while the tenant has a token or a trunk. */

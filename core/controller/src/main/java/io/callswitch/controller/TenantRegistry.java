@@ -18,11 +18,15 @@ import java.util.TreeMap;
 final class TenantRegistry {
     private static final int MAX_TENANT_COUNT = 1024;
 
+    /** Includes the deleted tenants. */
+    private static final int MAX_ID_COUNT = 4096;
+
     private volatile Map<String, TenantRecord> recordsById = Map.of();
 
     TenantRegistry(ControllerReplica replica) {
         replica.addListener(() -> {
             Map<String, TenantRecord> current = indexRecords(replica.getState());
+            current.values().removeIf(TenantRecord::getDeleted);
             if (!current.equals(recordsById)) {
                 recordsById = Collections.unmodifiableMap(new LinkedHashMap<>(current));
             }
@@ -31,17 +35,15 @@ final class TenantRegistry {
 
     static List<TenantRecord> applyChange(ControllerState state, ControllerChange change) {
         NavigableMap<String, TenantRecord> records = indexRecords(state);
-        change.getRemovedTenantIdsList().forEach(records::remove);
+
         change.getPutTenantsList().forEach(tenant -> records.put(tenant.getId(), tenant));
         return List.copyOf(records.values());
     }
 
-    static ControllerChange.Builder computePut(ControllerState state, TenantRecord tenant) {
+    static ControllerChange.Builder computePut(ControllerState state, TenantRecord tenant, boolean mayRestore) {
         requireFormat4(state);
-        if (!hasTenant(state, tenant.getId()) && state.getTenantsCount() > MAX_TENANT_COUNT) {
-            throw new ProblemException(
-                    ErrorCode.INVALID_STATE,
-                    "the cluster has its limit of " + MAX_TENANT_COUNT + " tenants; delete one first");
+        if (!hasTenant(state, tenant.getId())) {
+            requireAvailableId(indexRecords(state), tenant.getId(), mayRestore);
         }
         var change = ControllerChange.newBuilder();
         if (state.getTenantsCount() == 0) {
@@ -69,7 +71,8 @@ final class TenantRegistry {
                     "tenant %s has %d tokens and the trunks %s; revoke and remove them first"
                             .formatted(tenant, tokenCount, trunkNames));
         }
-        return ControllerChange.newBuilder().addRemovedTenantIds(tenant);
+        return ControllerChange.newBuilder()
+                .addPutTenants(TenantRecord.newBuilder().setId(tenant).setDeleted(true));
     }
 
     /** Throws a {@link ProblemException} unless a token or trunk may name {@code tenant}. */
@@ -86,12 +89,34 @@ final class TenantRegistry {
         return tenant.equals(Tenants.DEFAULT)
                 || tenant.equals(Tenants.ALL)
                 || state.getTenantsList().stream()
-                        .anyMatch(candidate -> candidate.getId().equals(tenant));
+                        .anyMatch(candidate -> candidate.getId().equals(tenant) && !candidate.getDeleted());
     }
 
     /** Any thread may call this. */
     Map<String, TenantRecord> getRecordsById() {
         return recordsById;
+    }
+
+    private static void requireAvailableId(Map<String, TenantRecord> records, String id, boolean mayRestore) {
+        boolean wasDeleted = records.containsKey(id);
+        if (wasDeleted && !mayRestore) {
+            throw new ProblemException(
+                    ErrorCode.INVALID_STATE,
+                    "tenant " + id
+                            + " was deleted, and a new one with its id could read its remaining calls, events and"
+                            + " subscriptions; choose another id, or restore it");
+        }
+        // Neither limit counts the default tenant's record.
+        if (records.values().stream().filter(record -> !record.getDeleted()).count() > MAX_TENANT_COUNT) {
+            throw new ProblemException(
+                    ErrorCode.INVALID_STATE,
+                    "the cluster has its limit of " + MAX_TENANT_COUNT + " tenants; delete one first");
+        }
+        if (!wasDeleted && records.size() > MAX_ID_COUNT) {
+            throw new ProblemException(
+                    ErrorCode.INVALID_STATE,
+                    "the cluster has used its limit of " + MAX_ID_COUNT + " tenant ids; restore a deleted tenant");
+        }
     }
 
     private static void requireFormat4(ControllerState state) {

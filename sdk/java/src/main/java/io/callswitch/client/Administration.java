@@ -127,7 +127,14 @@ public final class Administration {
         }));
     }
 
-    /** Fails while the tenant has a token or a trunk. */
+    /** Creates a deleted tenant again, with no limits. It gets back the calls, events and subscriptions that remain. */
+    public CompletableFuture<JsonNode> restoreTenant(String tenantId) {
+        String path = Paths.formatResource("tenants", tenantId);
+        return sendChange(query ->
+                client.sendRequest("PUT", path + query + (query.isEmpty() ? "?" : "&") + "restore=true", Map.of()));
+    }
+
+    /** Fails while the tenant has a token or a trunk. Its id stays reserved for {@link #restoreTenant}. */
     public CompletableFuture<JsonNode> deleteTenant(String tenantId) {
         return sendChange(
                 query -> client.sendRequest("DELETE", Paths.formatResource("tenants", tenantId) + query, null));

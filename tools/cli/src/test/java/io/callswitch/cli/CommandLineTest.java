@@ -272,6 +272,8 @@ class CommandLineTest {
         runJsonCommand("token", "revoke", token.get("token_id").asString());
         runJsonCommand("tenants", "delete", "acme");
         assertThat(runJsonCommand("tenants", "list").findValuesAsString("id")).containsExactly("default");
+        runJsonCommand("tenants", "restore", "acme");
+        runJsonCommand("tenants", "delete", "acme");
     }
 
     @Test

@@ -8,6 +8,7 @@ import io.callswitch.protocol.Problem;
 import io.callswitch.protocol.Result;
 import io.callswitch.protocol.proto.Event;
 import io.callswitch.protocol.proto.Role;
+import io.callswitch.protocol.proto.TenantRecord;
 import io.callswitch.simulation.client.ApiClient;
 import io.callswitch.simulation.client.ClientNetwork;
 import io.callswitch.simulation.client.SimulatedPhones;
@@ -17,26 +18,30 @@ import io.callswitch.simulation.cluster.SimulatedCluster;
 import io.callswitch.simulation.cluster.SimulationSettings;
 import io.callswitch.simulation.fault.FaultInjector;
 import io.callswitch.simulation.fault.FaultType;
+import io.callswitch.simulation.workload.ForeignRequests;
 import io.callswitch.simulation.workload.RandomConsumers;
 import io.callswitch.simulation.workload.RandomTraffic;
 import io.callswitch.testkit.SimulatedMachine;
 import io.callswitch.testkit.Simulation;
 import io.callswitch.trunkclient.TrunkClient;
 import io.callswitch.trunkclient.TrunkLeg;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.SortedMap;
 
 /** One run: traffic under faults, then required progress with part of the cluster, then a complete and clean end. */
 public final class SeedRun {
     private final SimulatedCluster cluster;
     private final ClientNetwork network;
-    private final ApiClient client;
+    private final Map<String, ApiClient> clientsByTenant = new LinkedHashMap<>();
     private final SimulatedPhones phones;
 
     private SeedRun(SimulatedCluster cluster) {
         this.cluster = cluster;
         this.network = new ClientNetwork(cluster);
-        this.client = new ApiClient(cluster, network);
+        cluster.getTenants().forEach(tenant -> clientsByTenant.put(tenant, new ApiClient(cluster, network, tenant)));
         this.phones = new SimulatedPhones(cluster, cluster.getRandom().nextBoolean());
         for (int count = cluster.getRandom().nextInt(3); count > 0; count--) {
             phones.addInstance();
@@ -46,6 +51,11 @@ public final class SeedRun {
     /** Returns whether the cluster of {@code seed} has three sites, which holds for 3, 7, 11 and so on. */
     public static boolean hasSites(long seed) {
         return Math.floorMod(seed, 4) == 3;
+    }
+
+    /** Returns whether the cluster of {@code seed} has three tenants, which holds for 2, 7, 12 and so on. */
+    public static boolean hasTenants(long seed) {
+        return Math.floorMod(seed, 5) == 2;
     }
 
     /** Runs {@code seed} on the calling thread. The seed alone determines the layout, settings, traffic and faults. */
@@ -64,6 +74,9 @@ public final class SeedRun {
                 SimulationSettings.drawSettings(simulation.getRandom()));
         Throwable failure = null;
         try {
+            if (hasTenants(seed)) {
+                addTenants(cluster);
+            }
             new SeedRun(cluster).runPhases(faultTypes);
         } catch (AssertionError | RuntimeException cause) {
             failure = cause;
@@ -78,19 +91,35 @@ public final class SeedRun {
                 seed, failure, simulation.getNowMicros(), simulation.getTraceHash(), counters, cluster.describeRun());
     }
 
+    /** The limits of {@code acme} exceed its traffic, so that only a fault of their allocation can refuse a call. */
+    private static void addTenants(SimulatedCluster cluster) {
+        cluster.addTenant(TenantRecord.newBuilder()
+                .setId("acme")
+                .setMaxCalls(1_000)
+                .setMaxCallsPerSecond(500)
+                .setMaxEventBytesPerSecond(10_000_000)
+                .build());
+        cluster.addTenant(TenantRecord.newBuilder().setId("globex").build());
+    }
+
     private void runPhases(List<FaultType> faultTypes) {
         var faults = new FaultInjector(cluster, network, phones);
-        var traffic = new RandomTraffic(cluster, client, phones);
+        List<ApiClient> clients = List.copyOf(clientsByTenant.values());
+        List<RandomTraffic> traffic = clients.stream()
+                .map(client -> new RandomTraffic(cluster, client, phones))
+                .toList();
+        var foreignRequests = new ForeignRequests(cluster, network, clients);
         var consumers = new RandomConsumers(cluster, network);
         faults.runRandomFaults(faultTypes);
 
         cluster.addTrace("partial healing");
         faults.healPartially();
         cluster.getSimulation().runFor(SECOND_MICROS);
-        traffic.stop();
+        traffic.forEach(RandomTraffic::stop);
+        foreignRequests.stop();
         consumers.stop();
         for (int index = 0; index < 2 * cluster.getShardCount(); index++) {
-            traffic.createCall();
+            traffic.get(index % traffic.size()).createCall();
         }
         requireProgress();
 
@@ -102,7 +131,7 @@ public final class SeedRun {
     }
 
     private void requireProgress() {
-        client.runUntilIdle();
+        clientsByTenant.values().forEach(ApiClient::runUntilIdle);
         cluster.runUntil(
                 () -> phones.listTrunks().stream().noneMatch(TrunkClient::hasUnconfirmedSignals),
                 () -> "every signal of the trunk is confirmed");
@@ -116,17 +145,20 @@ public final class SeedRun {
     }
 
     /** A fallback may have transferred the call meanwhile. */
-    private void endCall(String callId) {
+    private void endCall(ApiClient client, String callId) {
         client.submitCommand(callId, client.parseCommand("{'type':'hangup'}"), result -> {
             if (result instanceof Result.Failure<?>(Problem problem)) {
-                problem.successors().forEach(this::endCall);
+                problem.successors().forEach(successorId -> endCall(client, successorId));
             }
         });
     }
 
     private void endAllCalls() {
-        cluster.getHistory().getLiveCalls().forEach(call -> endCall(call.getCallId()));
-        client.runUntilIdle();
+        cluster.getHistory()
+                .getLiveCalls()
+                .forEach(call ->
+                        endCall(Objects.requireNonNull(clientsByTenant.get(call.getTenant())), call.getCallId()));
+        clientsByTenant.values().forEach(ApiClient::runUntilIdle);
         cluster.runUntil(() -> cluster.getHistory().getLiveCalls().isEmpty(), () -> "every call has ended");
         requireZero(Role.SWITCH, "owned_calls");
         requireZero(Role.SWITCH, "shard_locked_calls");

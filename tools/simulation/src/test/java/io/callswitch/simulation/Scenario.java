@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.callswitch.feed.proto.Filter;
 import io.callswitch.protocol.CallIds;
 import io.callswitch.protocol.Result;
+import io.callswitch.protocol.Tenants;
 import io.callswitch.protocol.proto.CallState;
 import io.callswitch.protocol.proto.CommandResult;
 import io.callswitch.protocol.proto.Event;
@@ -50,7 +51,7 @@ final class Scenario implements AutoCloseable {
         simulation = new Simulation(seed);
         cluster = new SimulatedCluster(simulation, layout, SimulationSettings.createSmall());
         network = new ClientNetwork(cluster);
-        client = new ApiClient(cluster, network);
+        client = new ApiClient(cluster, network, Tenants.DEFAULT);
         phones = new SimulatedPhones(cluster, restartable);
         var _ = new SimulatedConsumer(
                 cluster, network, "billing", Filter.getDefaultInstance(), SimulatedConsumer.Mode.OFFSET_ACKS);

@@ -91,10 +91,11 @@ final class AddressResolver {
         }
         ShardRequest request = task.getRequest();
         String address = legId.isEmpty() ? request.getCommand().getFollowedCallId() : legId;
-        boolean hasExpired = !request.getTargetId().equals(CallIds.parseCreatingCallId(address))
+        boolean wasForgotten = !request.getTargetId().equals(CallIds.parseCreatingCallId(address))
                 || proposer.isForgotten(request.getTenant(), request.getTargetId());
         Problem unknown = legId.isEmpty() ? Failures.createNotFound(address) : Failures.createLegNotFound(address);
-        proposer.sendLinearizableFailure(task, hasExpired ? Failures.createExpired(address) : unknown);
+        proposer.sendLinearizableFailure(
+                task, proposer.hasExpired(request, wasForgotten) ? Failures.createExpired(address) : unknown);
         return false;
     }
 }

@@ -77,11 +77,15 @@ public record TenantRoutes(Scheduler core, ClusterAdmin admin, ClusterView clust
             }
         }
         TenantRecord tenant = builder.build();
+        String restore = exchange.getQueryParameter("restore");
+        if (restore != null && !restore.matches("true|false")) {
+            throw RequestFields.createProblem("restore", "must be true or false");
+        }
         AdminChanges.submitChange(
                 exchange,
                 core,
                 admin,
-                (guarded, callback) -> guarded.putTenant(tenant, callback),
+                (guarded, callback) -> guarded.putTenant(tenant, "true".equals(restore), callback),
                 Json.writeObject(generator -> writeTenant(generator, tenant)));
     }
 

@@ -96,6 +96,19 @@ public final class TenantsCommand implements Runnable {
         }
     }
 
+    @Command(
+            name = "restore",
+            description = "Create a deleted tenant again, with no limits and with its remaining data.")
+    void restoreTenant(
+            @Parameters(paramLabel = "TENANT", description = "Its id.") String tenantId,
+            @Mixin ConnectionOptions connection,
+            @Mixin Output output) {
+        try (CallswitchClient client = connection.createClient()) {
+            output.printResult(
+                    client.getAdministration().restoreTenant(tenantId).join(), "Tenant " + tenantId + " is restored.");
+        }
+    }
+
     @Command(name = "delete", description = "Delete a tenant that has no token and no trunk.")
     void deleteTenant(
             @Parameters(paramLabel = "TENANT", description = "Its id.") String tenantId,

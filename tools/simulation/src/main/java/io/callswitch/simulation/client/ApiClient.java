@@ -12,6 +12,7 @@ import io.callswitch.protocol.CallIds;
 import io.callswitch.protocol.ErrorCode;
 import io.callswitch.protocol.Problem;
 import io.callswitch.protocol.Result;
+import io.callswitch.protocol.Tenants;
 import io.callswitch.protocol.proto.Command;
 import io.callswitch.protocol.proto.CommandResult;
 import io.callswitch.protocol.proto.Signal;
@@ -32,7 +33,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import tools.jackson.databind.json.JsonMapper;
 
-/** An application that sends commands, signals and reads for calls that exist, and records every attempt and response. */
+/** One tenant's application, which sends commands, signals and reads for calls that exist, and records every attempt and response. */
 public final class ApiClient {
     static final String APPLICATION = "simulation";
 
@@ -44,6 +45,7 @@ public final class ApiClient {
 
     private final SimulatedCluster cluster;
     private final ClientNetwork network;
+    private final String tenant;
     private final Checker checker;
     private final ReadVerifier reads;
     private final List<String> pendingRequests = new ArrayList<>();
@@ -51,11 +53,16 @@ public final class ApiClient {
     private final Set<String> succeededRequestIds = new HashSet<>();
     private long commandCount;
 
-    public ApiClient(SimulatedCluster cluster, ClientNetwork network) {
+    public ApiClient(SimulatedCluster cluster, ClientNetwork network, String tenant) {
         this.cluster = cluster;
+        this.tenant = tenant;
         this.network = network;
         this.checker = cluster.getChecker();
         this.reads = new ReadVerifier(cluster.getHistory());
+    }
+
+    public String getTenant() {
+        return tenant;
     }
 
     /** Parses a command under a new request id. In {@code json}, an apostrophe stands for a quote. */
@@ -65,8 +72,11 @@ public final class ApiClient {
                 List.of("originate", "incoming").contains(body.getValue("type").asString());
         long timeMillis =
                 (SimulatedMachine.WALL_ORIGIN_MICROS + cluster.getSimulation().getNowMicros()) / 1000;
-        String requestId =
-                new UUID((timeMillis << Short.SIZE) | UUID_VERSION_BITS, Long.MIN_VALUE + ++commandCount).toString();
+        // The checker needs request ids that are unique among all tenants.
+        long highBits = (timeMillis << Short.SIZE)
+                | UUID_VERSION_BITS
+                | cluster.getTenants().indexOf(tenant);
+        String requestId = new UUID(highBits, Long.MIN_VALUE + ++commandCount).toString();
         var sender = new CommandSender(APPLICATION, /* agentId= */ "");
         return creation
                 ? CommandJson.parseCreation(body, requestId, sender)
@@ -109,14 +119,17 @@ public final class ApiClient {
 
     public void sendCommandOnce(
             SimulatedNode entryNode, String targetId, Command command, Consumer<Result<CommandResult>> callback) {
-        checker.recordCommand(command.getRequestId(), EnumNames.COMMAND_TYPES.getName(command.getType()));
+        checker.recordCommand(
+                command.getRequestId(), EnumNames.COMMAND_TYPES.getName(command.getType()), Tenants.formatId(tenant));
         if (command.getFollowSuccessors()) {
             checker.recordAddress(command.getRequestId(), command.getFollowedLegId());
         }
         ClientNetwork.Operation<CommandResult> operation = Commands.isCreation(command)
-                ? (node, onResult) -> node.getCallRequests().createCall(APPLICATION, command, onResult)
-                : (node, onResult) -> node.getCallRequests().sendCommand(APPLICATION, targetId, command, onResult);
-        network.sendAttempt(entryNode, operation, result -> {
+                ? (node, onResult) ->
+                        node.getCallRequests().createCall(qualifyApplication(APPLICATION), command, onResult)
+                : (node, onResult) -> node.getCallRequests()
+                        .sendCommand(qualifyApplication(APPLICATION), targetId, command, onResult);
+        sendAttempt(entryNode, operation, result -> {
             recordResponse(command.getRequestId(), result);
             callback.accept(result);
         });
@@ -136,7 +149,7 @@ public final class ApiClient {
         String description = "signal " + signal.getSignalSequence() + " of " + signal.getLegId();
         this.<SignalAck>submitOperation(
                 description,
-                (node, onResult) -> node.getCallRequests().sendSignal("trunk", signal, onResult),
+                (node, onResult) -> node.getCallRequests().sendSignal(qualifyApplication("trunk"), signal, onResult),
                 result -> {
                     if (result instanceof Result.Success<SignalAck>) {
                         checker.recordSignalConfirmation(signal.getLegId(), signal.getSignalSequence());
@@ -152,14 +165,32 @@ public final class ApiClient {
         Consumer<Result<CallView>> verifier = reads.beginRead(callId);
         submitOperation(
                 "read " + callId,
-                (node, onResult) -> node.getCallRequests().readCall("reader", callId, onResult),
+                (node, onResult) -> node.getCallRequests().readCall(qualifyApplication("reader"), callId, onResult),
                 verifier.andThen(callback));
     }
 
     private <T> void submitOperation(
             String description, ClientNetwork.Operation<T> operation, Consumer<Result<T>> callback) {
-        submitRequest(
-                description, () -> false, (node, onResult) -> network.sendAttempt(node, operation, onResult), callback);
+        submitRequest(description, () -> false, (node, onResult) -> sendAttempt(node, operation, onResult), callback);
+    }
+
+    /** With tenants, a forgotten call is reported as an unknown one. */
+    private <T> void sendAttempt(
+            SimulatedNode node, ClientNetwork.Operation<T> operation, Consumer<Result<T>> callback) {
+        boolean hidesExpiry = cluster.hasTenants() && cluster.getSettings().hasShortOutcomeRetention();
+        network.sendAttempt(
+                node,
+                operation,
+                result -> callback.accept(
+                        hidesExpiry
+                                        && result instanceof Result.Failure<T>(Problem problem)
+                                        && problem.code() == ErrorCode.CALL_NOT_FOUND
+                                ? Result.ofError(ErrorCode.REQUEST_EXPIRED, problem.detail())
+                                : result));
+    }
+
+    private String qualifyApplication(String applicationName) {
+        return Tenants.qualifyApplication(tenant, applicationName);
     }
 
     private <T> void submitRequest(

@@ -70,7 +70,7 @@ public final class PartitionedApplication {
     }
 
     private SubscriptionKey createKey() {
-        return new SubscriptionKey(ApiClient.APPLICATION, name + "-" + subscriptionCount);
+        return new SubscriptionKey(SimulatedConsumer.getApplication(filter), name + "-" + subscriptionCount);
     }
 
     private void startConsuming(Subscription created) {
@@ -81,7 +81,10 @@ public final class PartitionedApplication {
             stores.add(new PartitionConsumer.Store(
                     new ConsumerSubscription(cluster, network, created.key().withPartition(index)),
                     cluster.getChecker()
-                            .addPartition(partition, SimulatedConsumer.toCheckedFilter(filter), created.ackedOffset()),
+                            .addPartition(
+                                    partition,
+                                    SimulatedConsumer.toCheckedFilter(cluster, filter),
+                                    created.ackedOffset()),
                     delaysCalls));
         }
         for (int count = cluster.getRandom().nextInt(1, 4); count > 0; count--) {

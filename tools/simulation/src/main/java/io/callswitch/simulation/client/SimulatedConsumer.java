@@ -12,6 +12,7 @@ import io.callswitch.feed.SubscriptionKey;
 import io.callswitch.feed.proto.Filter;
 import io.callswitch.protocol.ErrorCode;
 import io.callswitch.protocol.Problem;
+import io.callswitch.protocol.Tenants;
 import io.callswitch.protocol.proto.Role;
 import io.callswitch.simulation.cluster.SimulatedCluster;
 import io.callswitch.simulation.cluster.SimulatedNode;
@@ -60,18 +61,24 @@ public final class SimulatedConsumer {
         this.name = name;
         this.filter = filter;
         this.mode = mode;
-        recorder = cluster.getChecker().addConsumer(name, toCheckedFilter(filter), 0);
+        recorder = cluster.getChecker().addConsumer(name, toCheckedFilter(cluster, filter), 0);
         positioned = mode == Mode.EPHEMERAL;
         simulation.schedule(0, this::runTick);
     }
 
-    static EventFilter toCheckedFilter(Filter filter) {
-        return new EventFilter(
+    static EventFilter toCheckedFilter(SimulatedCluster cluster, Filter filter) {
+        var checked = new EventFilter(
                 filter.getTypesList(),
                 filter.getAgentIdsList(),
                 filter.getQueuesList(),
                 filter.getCallIdsList(),
                 filter.getInteractionIdsList());
+        return cluster.hasTenants() ? checked.withTenant(Tenants.formatId(filter.getTenant())) : checked;
+    }
+
+    /** Returns the application of the tenant of {@code filter}. The gateway ignores that field, and uses the application's. */
+    static String getApplication(Filter filter) {
+        return Tenants.qualifyApplication(filter.getTenant(), ApiClient.APPLICATION);
     }
 
     /** Stops reading the current connection for {@code durationMicros}. */
@@ -127,7 +134,7 @@ public final class SimulatedConsumer {
         }
         extendDeadline();
         subscription = new ConsumerSubscription(
-                cluster, network, new SubscriptionKey(ApiClient.APPLICATION, name + "-" + ++attemptCount));
+                cluster, network, new SubscriptionKey(getApplication(filter), name + "-" + ++attemptCount));
         subscription.createAtEarliest(filter, Partitioning.NONE, created -> restartAt(created.ackedOffset()));
     }
 
@@ -147,7 +154,8 @@ public final class SimulatedConsumer {
         if (node == null) {
             return;
         }
-        StreamRequest.Source source = new StreamRequest.Ephemeral(filter);
+        StreamRequest.Source source =
+                new StreamRequest.Ephemeral(getApplication(filter), filter, /* startEarliest= */ false);
         if (subscription != null) {
             source = new StreamRequest.Durable(subscription.getKey(), name + "/" + instanceNumber, ++attemptCount);
             subscription.verifyCursor(confirmedOffset);

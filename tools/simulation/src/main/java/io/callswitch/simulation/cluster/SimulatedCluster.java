@@ -8,8 +8,10 @@ import io.callswitch.checker.Checker;
 import io.callswitch.checker.CheckerSettings;
 import io.callswitch.checker.Verdict;
 import io.callswitch.feed.Feed;
+import io.callswitch.protocol.Tenants;
 import io.callswitch.protocol.proto.ClusterNode;
 import io.callswitch.protocol.proto.Role;
+import io.callswitch.protocol.proto.TenantRecord;
 import io.callswitch.replication.ReplicatedLog;
 import io.callswitch.runtime.Scheduler;
 import io.callswitch.testkit.SimulatedProcess;
@@ -40,6 +42,7 @@ public final class SimulatedCluster {
     private final List<SimulatedNode> nodes = new ArrayList<>();
     private final Map<Role, Integer> nodeCountsByFirstRole = new EnumMap<>(Role.class);
     private final List<String> trace = new ArrayList<>();
+    private final List<String> tenants = new ArrayList<>(List.of(Tenants.DEFAULT));
 
     /** Writes the genesis records and starts every node. */
     public SimulatedCluster(Simulation simulation, ClusterLayout layout, SimulationSettings settings) {
@@ -110,6 +113,30 @@ public final class SimulatedCluster {
 
     public List<String> getOtherSites(String site) {
         return getSites().getNames().stream().filter(name -> !name.equals(site)).toList();
+    }
+
+    /** Returns every tenant, starting with the default one. */
+    public List<String> getTenants() {
+        return Collections.unmodifiableList(tenants);
+    }
+
+    public boolean hasTenants() {
+        return tenants.size() > 1;
+    }
+
+    /** Creates {@code tenant}, and runs until every node knows it. */
+    public void addTenant(TenantRecord tenant) {
+        runUntilReady();
+        addTrace("add tenant " + tenant.getId());
+        nodes.getFirst()
+                .execute(node -> node.getController().getAdmin().putTenant(tenant, /* mayRestore= */ false, _ -> {}));
+        runUntil(
+                () -> nodes.stream()
+                        .map(SimulatedNode::findNode)
+                        .allMatch(node -> node != null
+                                && node.getController().getTenants().containsKey(tenant.getId())),
+                () -> "every node knows tenant " + tenant.getId());
+        tenants.add(tenant.getId());
     }
 
     /** Returns a random site, or the empty string in a cluster without sites. */

@@ -13,6 +13,7 @@ import io.callswitch.feed.proto.Filter;
 import io.callswitch.protocol.ErrorCode;
 import io.callswitch.protocol.Problem;
 import io.callswitch.protocol.Result;
+import io.callswitch.protocol.Tenants;
 import io.callswitch.protocol.proto.Event;
 import io.callswitch.protocol.proto.Role;
 import io.callswitch.simulation.client.ClientNetwork;
@@ -40,25 +41,38 @@ final class GatewayQueries {
         this.history = cluster.getHistory();
     }
 
+    /** Returns the tenant of a reader, which may be {@link Tenants#ALL}. */
+    String drawTenant() {
+        if (!cluster.hasTenants()) {
+            return Tenants.DEFAULT;
+        }
+        return cluster.getRandom().nextInt(5) == 0 ? Tenants.ALL : cluster.pickRandom(cluster.getTenants());
+    }
+
     void verifySnapshot() {
+        String tenant = drawTenant();
         long minOffset = history.getEndOffset();
         this.<Snapshot>sendQuery(
                 (queries, onResult) -> queries.readSnapshot(
-                        APPLICATION, Filter.getDefaultInstance(), CallSearch.ALL, Long.MAX_VALUE, onResult),
+                        Tenants.qualifyApplication(tenant, APPLICATION),
+                        Filter.getDefaultInstance(),
+                        CallSearch.ALL,
+                        Long.MAX_VALUE,
+                        onResult),
                 result -> {
                     if (!(result instanceof Result.Success<Snapshot>(Snapshot snapshot))) {
                         return;
                     }
                     if (snapshot.offset() < minOffset
-                            || !snapshot.calls().equals(computeLiveCalls(snapshot.offset()))) {
+                            || !snapshot.calls().equals(computeLiveCalls(tenant, snapshot.offset()))) {
                         throw new AssertionError("The snapshot at offset " + snapshot.offset()
                                 + ", requested after offset " + minOffset + ", is stale or differs from the events");
                     }
                 });
     }
 
-    /** Returns the calls that are live at {@code offset}, by the time and then the offset of their first event. */
-    private List<LiveCall> computeLiveCalls(long offset) {
+    /** Returns the calls of {@code tenant} that are live at {@code offset}, by the time and then the offset of their first event. */
+    private List<LiveCall> computeLiveCalls(String tenant, long offset) {
         var calls = new LiveCalls();
         Map<String, Long> startMicrosByCallId = new HashMap<>();
         for (Event event : history.getEventsThrough(offset)) {
@@ -66,17 +80,22 @@ final class GatewayQueries {
             startMicrosByCallId.putIfAbsent(event.getCallId(), event.getTimeMicros());
         }
         return calls.copyCalls().stream()
+                .filter(call -> Tenants.canAccess(tenant, call.decodeState().getTenant()))
                 .sorted(Comparator.comparingLong(call -> Objects.requireNonNull(
                         startMicrosByCallId.get(call.decodeState().getCallId()))))
                 .toList();
     }
 
     void verifyJournal(String callId) {
+        String tenant = drawTenant();
+        boolean isForeign =
+                !Tenants.canAccess(tenant, getJournal(callId).getFirst().getTenant());
         int minEventCount = getJournal(callId).size();
         boolean mayExpire =
                 cluster.getSettings().hasSmallFeedCap() || cluster.getSettings().hasShortFeedRetention();
         this.<Journal>sendQuery(
-                (queries, onResult) -> queries.readJournal(APPLICATION, callId, 0, Integer.MAX_VALUE, onResult),
+                (queries, onResult) -> queries.readJournal(
+                        Tenants.qualifyApplication(tenant, APPLICATION), callId, 0, Integer.MAX_VALUE, onResult),
                 result -> {
                     boolean valid = switch (result) {
                         case Result.Success<Journal>(Journal journal) -> {
@@ -90,7 +109,8 @@ final class GatewayQueries {
                             int pageBytes = events.stream()
                                     .mapToInt(Event::getSerializedSize)
                                     .sum();
-                            yield (mayExpire || expiredCount == 0)
+                            yield (!isForeign || events.isEmpty())
+                                    && (mayExpire || expiredCount == 0)
                                     && (journal.truncated() ? expiredCount > 0 || events.isEmpty() : expiredCount == 0)
                                     && (journal.hasMore()
                                             ? pageBytes >= JournalPage.MAX_BYTES
@@ -98,7 +118,7 @@ final class GatewayQueries {
                                     && events.equals(getJournal(callId).subList(expiredCount, endIndex));
                         }
                         case Result.Failure<Journal>(Problem problem) ->
-                            mayExpire || problem.code() != ErrorCode.CALL_NOT_FOUND;
+                            mayExpire || isForeign || problem.code() != ErrorCode.CALL_NOT_FOUND;
                     };
                     if (!valid) {
                         throw new AssertionError("The journal of " + callId + ", which had " + minEventCount

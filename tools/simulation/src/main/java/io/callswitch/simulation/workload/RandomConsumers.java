@@ -87,17 +87,21 @@ public final class RandomConsumers {
         return filter.build();
     }
 
+    private Filter addTenant(Filter filter) {
+        return filter.toBuilder().setTenant(queries.drawTenant()).build();
+    }
+
     private void addApplication(Filter filter) {
         String name = "application-" + (applications.size() + 1);
         var partitioning = new Partitioning(random.nextInt(2, 5), /* causal= */ random.nextInt(4) > 0);
         cluster.addTrace("add " + name + " with " + partitioning);
-        applications.add(new PartitionedApplication(cluster, network, name, filter, partitioning));
+        applications.add(new PartitionedApplication(cluster, network, name, addTenant(filter), partitioning));
     }
 
     private void addConsumer(Filter filter) {
         String name = "consumer-" + (consumers.size() + 1);
         SimulatedConsumer.Mode mode = cluster.pickRandom(List.of(SimulatedConsumer.Mode.values()));
         cluster.addTrace("add " + name + " with " + mode);
-        consumers.add(new SimulatedConsumer(cluster, network, name, filter, mode));
+        consumers.add(new SimulatedConsumer(cluster, network, name, addTenant(filter), mode));
     }
 }

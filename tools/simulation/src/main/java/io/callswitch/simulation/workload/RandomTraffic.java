@@ -29,7 +29,7 @@ import java.util.Set;
 import java.util.random.RandomGenerator;
 
 /**
- * Concurrent commands, signals and reads on a few calls. It knows the calls from events and reads, so its view is often
+ * Concurrent commands, signals and reads on a few calls of one tenant. It knows the calls from events and reads, so its view is often
  * stale, and its actions race each other.
  */
 public final class RandomTraffic {
@@ -57,8 +57,10 @@ public final class RandomTraffic {
         this.phones = phones;
         this.random = cluster.getRandom();
         this.commands = new RandomCommands(cluster);
-        this.targetCallCount = random.nextInt(3, 16);
-        this.meanIntervalMicros = random.nextLong(15_000, 50_000);
+        this.targetCallCount =
+                Math.max(3, random.nextInt(3, 16) / cluster.getTenants().size());
+        this.meanIntervalMicros =
+                random.nextLong(15_000, 50_000) * cluster.getTenants().size();
         cluster.getHistory().addListener(this::observeEvent);
         cluster.getSimulation().schedule(0, this::runBurst);
     }
@@ -222,6 +224,9 @@ public final class RandomTraffic {
     }
 
     private void observeEvent(Event event) {
+        if (!event.getTenant().equals(client.getTenant())) {
+            return;
+        }
         CallState call = cluster.getHistory().findLiveCall(event.getCallId());
         if (call == null) {
             closeCall(event.getCallId());

@@ -74,6 +74,14 @@ public final class BugHooks {
         return isActive(PlantedBug.STOP_FOLLOWING_AT_FIRST_CALL) ? null : successorId;
     }
 
+    public static boolean ignoreSendersTenant(boolean visible) {
+        return visible || isActive(PlantedBug.RESOLVE_CALL_OF_ANOTHER_TENANT);
+    }
+
+    public static boolean ignoreReadersTenant(boolean matches) {
+        return matches || isActive(PlantedBug.DELIVER_EVENT_OF_ANOTHER_TENANT);
+    }
+
     public static boolean ignoreKeepAlone(boolean keptAlone) {
         return keptAlone && !isActive(PlantedBug.RELEASE_LEG_WITH_KEEP_ALONE);
     }

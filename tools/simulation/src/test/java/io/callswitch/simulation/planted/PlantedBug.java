@@ -93,6 +93,16 @@ public enum PlantedBug {
             "ADDRESS_MISMATCH",
             List.of(CRASH),
             Site.afterCall("shard.owner.AddressResolver", "followCall", "ignoreSuccessor")),
+    RESOLVE_CALL_OF_ANOTHER_TENANT(
+            "FOREIGN_COMMAND_APPLIED",
+            PlantedBug::runSeedWithTenants,
+            List.of(Site.afterCall("shard.owner.proposal.Proposer", "isVisibleTo", "ignoreSendersTenant"))),
+
+    DELIVER_EVENT_OF_ANOTHER_TENANT(
+            "FOREIGN_EVENT_DELIVERED",
+            PlantedBug::runSeedWithTenants,
+            List.of(Site.afterCall("delivery.page.EventPage", "matchesTenant", "ignoreReadersTenant"))),
+
     RELEASE_LEG_WITH_KEEP_ALONE(
             "KEPT_LEG_RELEASED",
             List.of(CRASH),
@@ -143,6 +153,10 @@ public enum PlantedBug {
         this.symptom = Pattern.compile(symptomPattern);
         this.seedRunner = seedRunner;
         this.sites = sites;
+    }
+
+    private static Throwable runSeedWithTenants(long index) {
+        return SeedRun.runSeed(5 * index + 2, List.of(CRASH)).failure();
     }
 
     boolean isSymptom(String failure) {

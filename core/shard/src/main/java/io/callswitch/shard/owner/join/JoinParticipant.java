@@ -71,7 +71,7 @@ public final class JoinParticipant {
     }
 
     public static Problem describeMissingSource(Proposer proposer, String tenant, String sourceId) {
-        return proposer.isForgotten(tenant, sourceId)
+        return !proposer.hidesForgottenCalls(tenant) && proposer.isForgotten(tenant, sourceId)
                 ? new Problem(ErrorCode.INVALID_STATE, "other_call_id " + sourceId + " is closed and no longer stored.")
                 : Failures.createNotFound(sourceId);
     }

@@ -8,6 +8,7 @@ import io.callswitch.calls.WireLeg;
 import io.callswitch.protocol.CallIds;
 import io.callswitch.protocol.InstanceKey;
 import io.callswitch.protocol.Problem;
+import io.callswitch.protocol.Tenants;
 import io.callswitch.protocol.Trunks;
 import io.callswitch.protocol.proto.Estimate;
 import io.callswitch.protocol.recovery.CounterRange;
@@ -25,6 +26,7 @@ import io.callswitch.shard.proto.Control;
 import io.callswitch.shard.routing.Attempt;
 import io.callswitch.shard.routing.Failures;
 import io.callswitch.shard.routing.Reply;
+import io.callswitch.shard.routing.RequestIds;
 import io.callswitch.shard.routing.ShardRequest;
 import io.callswitch.shard.state.Bookkeeping;
 import io.callswitch.shard.state.JoinStep;
@@ -225,7 +227,7 @@ public final class Proposer implements CallContext {
         return call != null && !call.isVisibleTo(tenant);
     }
 
-    /** Returns whether an id that does not resolve may once have existed for {@code tenant}. */
+    /** Returns whether an id that does not resolve for {@code tenant} may once have. Another tenant's call counts as forgotten. */
     public boolean isForgotten(String tenant, String targetId) {
         long number = CallIds.parseCallNumber(targetId);
         WireCall call = findCall(number);
@@ -233,8 +235,34 @@ public final class Proposer implements CallContext {
         boolean startedConference = call != null && call.getConferenceId().equals(targetId);
         return number > state.getCalls().getCallNumberBase()
                 && number <= lastCallNumber
-                && (startedConference || !isKnown(call))
-                && !isOfAnotherTenant(tenant, targetId);
+                && (startedConference || !isKnown(call) || isOfAnotherTenant(tenant, targetId));
+    }
+
+    /**
+     * Returns whether an error for {@code tenant} must not tell forgotten ids from unknown ones. A forgotten call has no tenant, so
+     * the difference would show when another tenant's call is forgotten.
+     */
+    public boolean hidesForgottenCalls(String tenant) {
+        return tenant.equals(Tenants.DEFAULT) ? node.cluster().hasTenants() : !tenant.equals(Tenants.ALL);
+    }
+
+    /**
+     * Returns whether {@code request}, whose target does not resolve, may have run and so must get {@code request_expired}.
+     *
+     * @param wasForgotten whether the target may once have resolved
+     */
+    public boolean hasExpired(ShardRequest request, boolean wasForgotten) {
+        if (!hidesForgottenCalls(request.getTenant())) {
+            return wasForgotten;
+        }
+        // A call is stored for a whole lifetime after its last command. Half of that is the tolerance for the sender's
+        // clock.
+        long idTimeMicros = request.hasCommand()
+                ? RequestIds.parseTimeMicros(request.getCommand().getRequestId())
+                : RequestIds.NO_TIME;
+        long lifetimeMicros = state.getClock().getLifetimes().getOutcomeMicros();
+        return idTimeMicros != RequestIds.NO_TIME
+                && (idTimeMicros <= getClockMicros() - lifetimeMicros / 2 || state.mayLackCreation(idTimeMicros));
     }
 
     private static @Nullable WireCall selectIfVisible(String tenant, @Nullable WireCall call) {
@@ -248,8 +276,9 @@ public final class Proposer implements CallContext {
 
     /** Answers an attempt whose target does not resolve, once it is certain that no newer owner has created it. */
     public void reportMissingCall(Attempt attempt) {
-        String targetId = attempt.getRequest().getTargetId();
-        Problem failure = isForgotten(attempt.getRequest().getTenant(), targetId)
+        ShardRequest request = attempt.getRequest();
+        String targetId = request.getTargetId();
+        Problem failure = hasExpired(request, isForgotten(request.getTenant(), targetId))
                 ? Failures.createExpired(targetId)
                 : Failures.createNotFound(targetId);
         sendLinearizableFailure(attempt, failure);
