@@ -15,10 +15,12 @@ export interface Attempt {
   reply?: Reply;
 }
 
-export type Action =
+/** `tenant` is the sender's, and is absent in a recording without tenants. */
+export type Action = { tenant?: string } & (
   | { kind: "command"; callId?: string; legId?: string; command: Command & { request_id: string } }
   | { kind: "signal"; callId: string; signal: Signal }
-  | { kind: "read"; callId: string };
+  | { kind: "read"; callId: string }
+);
 
 export type ConsumerRecord = { consumer: string } & (
   | { kind: "consumer"; filter: Filter; resumesFromCursor: boolean; partition?: Partition }
@@ -27,9 +29,10 @@ export type ConsumerRecord = { consumer: string } & (
   | { kind: "ack_sent" | "ack_confirmed"; offset: number }
 );
 
-/** What a client sent or received. `event` records are the unfiltered feed from its first event. */
+/** What a client sent or received. `event` records are the unfiltered feed from its first event, and `foreign` ones name another tenant's call. */
 export type HistoryRecord =
   | (Action & Attempt)
+  | { kind: "foreign"; action: Action; reply?: Reply }
   | ConsumerRecord
   | { kind: "event"; json: string; timeMs: number }
   | { kind: "snapshot"; offset: number; sequenceSum: number }

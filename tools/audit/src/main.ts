@@ -5,7 +5,7 @@ import type { ClusterFile } from "./client/model.js";
 import { HistoryWriter } from "./history.js";
 import { recordHistory } from "./recorder/recording.js";
 
-const USAGE = `Usage: --history FILE [--cluster CLUSTER_JSON [--duration SECONDS] [--flows N] [--seed N]]
+const USAGE = `Usage: --history FILE [--cluster CLUSTER_JSON [--duration SECONDS] [--flows N] [--seed N] [--tenants]]
 With --cluster, records a history until the duration ends or SIGINT, and checks it. Without, checks FILE.`;
 
 const { values } = parseArgs({
@@ -15,6 +15,7 @@ const { values } = parseArgs({
     duration: { type: "string", default: "60" },
     flows: { type: "string", default: "32" },
     seed: { type: "string", default: "1" },
+    tenants: { type: "boolean", default: false },
   },
 });
 if (values.history === undefined || !(Number(values.duration) > 0 && Number(values.flows) >= 1)) {
@@ -30,6 +31,7 @@ if (values.cluster !== undefined) {
   await recordHistory({
     cluster: JSON.parse(readFileSync(values.cluster, "utf8")) as ClusterFile,
     seed: values.seed,
+    hasTenants: values.tenants,
     concurrentFlowCount: Number(values.flows),
     stopSignal: controller.signal,
     addRecord: (record) => writer.writeRecord(record),

@@ -83,6 +83,7 @@ class Fixture {
   readonly deliveredOffsets = this.events.map((event) => event.offset);
   readonly records = [createCommand("play", 200, { call_id: "a", sequence: 2 }), createSignal(1), createSignal(2)];
   alteredOffset = 0;
+  readerTenant = "default";
 
   changeEvent(offset: number, fields: Partial<CallEvent>): void {
     Object.assign(this.events[offset - 1]!, fields);
@@ -106,7 +107,12 @@ class Fixture {
   findViolations() {
     const checker = new Checker();
     const documents = this.events.map((event) => JSON.stringify(event));
-    checker.addRecord({ kind: "consumer", consumer: "all", filter: {}, resumesFromCursor: true });
+    checker.addRecord({
+      kind: "consumer",
+      consumer: "all",
+      filter: { tenant: this.readerTenant },
+      resumesFromCursor: true,
+    });
     checker.addRecord(createReady(1, 0));
     for (const json of documents) checker.addRecord({ kind: "event", json, timeMs: 100 });
     for (const offset of this.deliveredOffsets) {
@@ -129,6 +135,23 @@ const PLANTED_VIOLATIONS: [Rule, string, (fixture: Fixture) => unknown][] = [
     "causal_order",
     "an event after its call's join",
     (fixture) => fixture.changeEvent(8, { call_id: "a", sequence: 3 }),
+  ],
+  ["tenant_isolation", "a join of two tenants", (fixture) => fixture.changeEvent(1, { tenant: "acme" })],
+  [
+    "tenant_isolation",
+    "a command in another tenant's call",
+    (fixture) => Object.assign(fixture.records[0]!, { tenant: "acme" }),
+  ],
+  ["tenant_isolation", "a delivery to another tenant", (fixture) => (fixture.readerTenant = "acme")],
+  [
+    "tenant_isolation",
+    "a read by another tenant",
+    (fixture) =>
+      fixture.records.push({
+        kind: "foreign",
+        action: { kind: "read", tenant: "acme", callId: "a" },
+        reply: createAttempt(200, { sequence: 1 }).reply,
+      }),
   ],
   ["single_owner", "two owners in one epoch", (fixture) => fixture.changeEvent(3, { owner: "switch-2" })],
   ["single_owner", "a decreasing epoch", (fixture) => fixture.changeEvent(3, { epoch: 1 })],

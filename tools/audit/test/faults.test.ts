@@ -1,14 +1,14 @@
 import assert from "node:assert/strict";
 import { cpSync, renameSync, rmSync } from "node:fs";
 import { join } from "node:path";
-import { test } from "node:test";
+import { test, type TestContext } from "node:test";
 import { checkHistory } from "../src/checker/checker.js";
 import { HistoryWriter } from "../src/history.js";
 import { recordHistory } from "../src/recorder/recording.js";
 import { waitUntil } from "../src/wait.js";
 import { Cluster } from "./support/cluster.js";
 
-test("a history recorded through crashes and old disks has no violation", async (context) => {
+async function checkRecordingThroughFaults(context: TestContext, hasTenants: boolean) {
   const cluster = new Cluster();
   const controller = new AbortController();
   context.after(() => cluster.remove());
@@ -20,6 +20,7 @@ test("a history recorded through crashes and old disks has no violation", async 
     cluster: cluster.file,
     seed: "1",
     concurrentFlowCount: 4,
+    hasTenants,
     stopSignal: controller.signal,
     addRecord(record) {
       writer.writeRecord(record);
@@ -56,4 +57,10 @@ test("a history recorded through crashes and old disks has no violation", async 
   assert.deepEqual(verdict.examples, []);
   assert.ok(verdict.joins > 0 && verdict.states > 0 && verdict.queries > 1 && verdict.deliveries > verdict.events);
   assert.ok(verdict.barriers > 0);
-});
+  assert.equal(verdict.foreign_replies > 0, hasTenants);
+}
+
+test("a history recorded through crashes and old disks has no violation", (context) =>
+  checkRecordingThroughFaults(context, false));
+
+test("such a history of three tenants has no violation", (context) => checkRecordingThroughFaults(context, true));

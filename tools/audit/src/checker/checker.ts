@@ -11,6 +11,7 @@ import { createMatcher } from "./filter-model.js";
 import { formatTimeline } from "./latency.js";
 import { PartitionRules, selectPartition } from "./partition-rules.js";
 import { PhoneRules } from "./phone-rules.js";
+import { TenantRules } from "./tenant-rules.js";
 import { Violations } from "./violations.js";
 
 /** Judges a history in which the client has hung up all its calls and every consumer has caught up. */
@@ -18,6 +19,7 @@ export class Checker {
   private readonly feed: FeedRules;
   private readonly actions: ActionRules;
   private readonly phones: PhoneRules;
+  private readonly tenants: TenantRules;
   private readonly commandRules: (AddressRules | FallbackRules)[];
   private readonly consumers = new Map<string, ConsumerRules>();
   private readonly causalSubscriptions = new Map<string, PartitionRules>();
@@ -30,11 +32,15 @@ export class Checker {
     this.feed = new FeedRules(violations);
     this.actions = new ActionRules(violations);
     this.phones = new PhoneRules(violations);
+    this.tenants = new TenantRules(violations);
     this.commandRules = [new AddressRules(violations), new FallbackRules(violations)];
   }
 
   addRecord(record: HistoryRecord): void {
+    this.tenants.addRecord(record);
     switch (record.kind) {
+      case "foreign":
+        return;
       case "event":
         return this.addEvent(record.json, record.timeMs);
       case "command":
@@ -69,6 +75,7 @@ export class Checker {
     const consumers = [...this.consumers.values()];
     this.actions.checkResults(this.feed);
     this.phones.checkKeys();
+    this.tenants.checkResults(this.feed.lastOffset);
     for (const rules of this.commandRules) rules.checkResults();
     this.feed.checkEnded(new Set(this.offsetsByCall.keys()));
     for (const consumer of consumers) consumer.checkDeliveries(this.feed, this.checksums);
@@ -83,6 +90,7 @@ export class Checker {
       actions: this.actions.operations.size,
       queries: this.queries.length,
       states: this.stateCount,
+      foreign_replies: this.tenants.foreignReplyCount,
       connections: consumers.reduce((sum, consumer) => sum + consumer.connectionCount, 0),
       deliveries: consumers.reduce((sum, consumer) => sum + consumer.deliveryCount, 0),
       barriers: [...this.causalSubscriptions.values()].reduce((sum, rules) => sum + rules.barrierCount, 0),
@@ -108,6 +116,7 @@ export class Checker {
     const event = JSON.parse(json) as CallEvent;
     this.checksums.set(event.offset, crc32(json));
     this.feed.checkEvent(event);
+    this.tenants.addEvent(event);
     for (const consumer of this.consumers.values()) consumer.addFeedEvent(event);
     for (const rules of this.causalSubscriptions.values()) rules.addFeedEvent(event);
     if (!event.interaction_id?.startsWith(INTERACTION_PREFIX)) return;

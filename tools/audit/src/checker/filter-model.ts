@@ -1,4 +1,5 @@
 import type { CallEvent, CallLabels, Filter } from "../client/model.js";
+import { getTenant } from "./tenant-rules.js";
 
 /** Returns the documented filter as a predicate, which must be given every event in offset order. */
 export function createMatcher(filter: Filter): (event: CallEvent) => boolean {
@@ -14,6 +15,7 @@ export function createMatcher(filter: Filter): (event: CallEvent) => boolean {
     (!filter.agent_ids || filter.agent_ids.some((agentId) => call.agent_ids?.includes(agentId)));
 
   return (event) => {
+    if (filter.tenant !== undefined && filter.tenant !== getTenant(event)) return false;
     const { sources = [], targets = [] } = event.data;
     for (const target of targets) {
       if (sources.some(matchesCall)) followedByCall.add(target.call_id);

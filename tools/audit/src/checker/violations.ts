@@ -7,6 +7,7 @@ export type Rule =
   | "bill_time"
   | "bill_correction"
   | "masking"
+  | "tenant_isolation"
   | "phone_record"
   | "one_closing_event"
   | "signal_once"

@@ -20,6 +20,8 @@ export interface Filter {
   queues?: string[];
   call_ids?: string[];
   interaction_ids?: string[];
+  /** The reader's tenant, which its token determines. Absent for a reader of all tenants. */
+  tenant?: string;
 }
 
 export interface Partition {
@@ -43,6 +45,7 @@ export interface CallEvent extends CallLabels {
   owner: string;
   type: string;
   time: string;
+  tenant?: string;
   other_queue?: string;
   leg_id?: string;
   request_id?: string;

@@ -13,6 +13,7 @@ export class CallDriver {
   constructor(
     private readonly sender: ActionSender,
     private readonly random: Random,
+    private readonly tenant?: string,
   ) {}
 
   async createAnsweredCall(): Promise<CallReply> {
@@ -52,7 +53,7 @@ export class CallDriver {
   /** Makes a single attempt, so that the checker can tell whether a refused attempt had an effect. */
   async sendWithoutRetry(callId: string): Promise<void> {
     const command = { type: "set_attributes", request_id: randomUUID(), attributes: { note: `é\n😀${randomUUID()}` } };
-    await this.sender.sendOnce({ kind: "command", callId, command });
+    await this.sender.sendOnce({ kind: "command", tenant: this.tenant, callId, command });
   }
 
   /** Sends a signal that applies to the leg's state, addressed to the call that created the leg. */
@@ -67,11 +68,12 @@ export class CallDriver {
   }
 
   readCall(callId: string): Promise<Reply | undefined> {
-    return this.sender.sendOnce({ kind: "read", callId });
+    return this.sender.sendOnce({ kind: "read", tenant: this.tenant, callId });
   }
 
   /** A quarter of the actions get a concurrent duplicate, and a quarter a later one. */
-  private async sendWithDuplicate(action: Action): Promise<Reply> {
+  private async sendWithDuplicate(request: Action): Promise<Reply> {
+    const action = { ...request, tenant: this.tenant };
     const variant = this.random.drawInteger(4);
     const [reply] = await Promise.all([
       this.sender.sendUntilFinal(action),

@@ -63,7 +63,7 @@ export class Consumer {
       const { filter, partition } = subscription;
       await waitUntil(`the creation of ${this.name}`, () =>
         this.changeSubscription("PUT", "", {
-          filter,
+          filter: { ...filter, tenant: undefined },
           start: "earliest",
           partitions: partition?.count,
           order: partition?.order,

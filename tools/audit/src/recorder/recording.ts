@@ -19,12 +19,15 @@ import { Consumer, type ConsumerPlan, ConsumerProgress } from "./consumer.js";
 import { LateRetries } from "./late-retries.js";
 import { runLongCall } from "./long-call.js";
 import { Random } from "./random.js";
+import { createTenants, drawForeignAction } from "./tenants.js";
 
 export interface RecordingOptions {
   cluster: ClusterFile;
   seed: string;
   concurrentFlowCount: number;
   flows?: typeof FORMAT_4_FLOWS;
+  /** Divides the flows and subscriptions among `default` and two tenants that the recording creates. */
+  hasTenants?: boolean;
   /** No call flow starts after this signal. */
   stopSignal: AbortSignal;
   addRecord: Recorder;
@@ -49,12 +52,19 @@ const PARTITIONED_SUBSCRIPTIONS: ({ filter: Filter } & Pick<Partition, "count" |
 ];
 const INSTANCE_TRANSPORTS = ["websocket", "sse", "websocket"] as const;
 
+const TENANTS = ["default", "audit-1", "audit-2"];
+
+/** Returns the cluster with the token of subscription number `index`, and its filter with that token's tenant. */
+type ReaderSelector = (index: number, filter: Filter) => { cluster: ClusterFile; filter: Filter };
+
 const SNAPSHOT_INTERVAL_MS = 15_000;
 const MAX_FLOW_PAUSE_MS = 500;
+const FOREIGN_ACTION_INTERVAL_MS = 20;
 
 /** Returns one consumer for each instance and partition. */
-function createPartitionConsumers(cluster: ClusterFile, random: Random, addRecord: Recorder): Consumer[] {
-  return PARTITIONED_SUBSCRIPTIONS.flatMap(({ filter, count, order }) => {
+function createPartitionConsumers(selectReader: ReaderSelector, random: Random, addRecord: Recorder): Consumer[] {
+  return PARTITIONED_SUBSCRIPTIONS.flatMap(({ filter: conditions, count, order }, subscriptionIndex) => {
+    const { cluster, filter } = selectReader(subscriptionIndex, conditions);
     const subscriptionName = `audit-${randomUUID()}`;
     return Array.from({ length: count }, () => new ConsumerProgress()).flatMap((progress, index) => {
       const subscription = { filter, resumesFromCursor: true, partition: { subscriptionName, index, count, order } };
@@ -68,7 +78,15 @@ function createPartitionConsumers(cluster: ClusterFile, random: Random, addRecor
 
 /** Runs call flows, consumers and queries until `stopSignal`, and then until every consumer has caught up. */
 export async function recordHistory(options: RecordingOptions): Promise<void> {
-  const { cluster, stopSignal, flows = FORMAT_4_FLOWS } = options;
+  const { stopSignal, flows = FORMAT_4_FLOWS, hasTenants = false } = options;
+  const tokens = await createTenants(options.cluster, hasTenants ? [...TENANTS, "*"] : []);
+  const selectCluster = (tenant = "*") => ({ ...options.cluster, token: tokens.get(tenant) ?? options.cluster.token });
+  const selectReader: ReaderSelector = (index, filter) => {
+    // One index past the tenants selects the token for all of them.
+    const tenant = hasTenants ? TENANTS[(index + 1) % (TENANTS.length + 1)] : undefined;
+    return { cluster: selectCluster(tenant), filter: { ...filter, tenant } };
+  };
+  const cluster = selectCluster();
   const calls = new CallTracker();
   const random = new Random(options.seed);
   const lateRetries = new LateRetries(random);
@@ -77,24 +95,40 @@ export async function recordHistory(options: RecordingOptions): Promise<void> {
     lateRetries.addRecord(record);
     options.addRecord(record);
   };
-  const sender = new ActionSender(cluster, random, addRecord);
+  const sender = new ActionSender(cluster, random, addRecord, tokens);
+  const drawTenant = () => (hasTenants ? random.drawElement(TENANTS) : undefined);
   const recordFailure = (error: unknown) => addRecord({ kind: "failure", detail: String(error) });
 
-  async function queryGateway<Body>(path: string): Promise<Body | undefined> {
+  async function queryGateway<Body>(path: string, tenant?: string): Promise<Body | undefined> {
     const url = random.drawElement(getNodeUrls(cluster, "gateway")) + path;
-    const reply = await sendRequest<Body>("GET", url, { token: cluster.token, timeoutMs: 5000 }).catch(() => undefined);
+    const reply = await sendRequest<Body>("GET", url, { token: selectCluster(tenant).token, timeoutMs: 5000 }).catch(
+      () => undefined,
+    );
     return reply?.status === 200 ? reply.body : undefined;
   }
 
   async function runFlows(): Promise<void> {
     while (!stopSignal.aborted) {
-      const driver = new CallDriver(sender, random);
+      const tenant = drawTenant();
+      const driver = new CallDriver(sender, random, tenant);
       await random.drawElement(flows)(driver).catch(recordFailure);
       await sleep(random.drawInteger(MAX_FLOW_PAUSE_MS));
       const [callId] = driver.createdCallIds;
-      const journal = callId && (await queryGateway<{ events: CallEvent[] }>(`/v1/calls/${callId}/events`));
+      const journal = callId && (await queryGateway<{ events: CallEvent[] }>(`/v1/calls/${callId}/events`, tenant));
       if (journal) addRecord({ kind: "journal", callId, offsets: journal.events.map((event) => event.offset) });
     }
+  }
+
+  /** Each tenant has one call, which the others try to read, signal, end and join. */
+  async function sendForeignActions(): Promise<void> {
+    const drivers = TENANTS.map((tenant) => new CallDriver(sender, random, tenant));
+    const ownCalls = await Promise.all(drivers.map((driver) => driver.createAnsweredCall()));
+    for (let index = 0; !stopSignal.aborted; index = (index + 1) % TENANTS.length) {
+      const foreignCall = random.drawElement(ownCalls.toSpliced(index, 1));
+      await sender.sendForeignAction(drawForeignAction(random, TENANTS[index]!, foreignCall, ownCalls[index]!));
+      await sleep(FOREIGN_ACTION_INTERVAL_MS);
+    }
+    await Promise.all(drivers.map((driver, index) => driver.runCommand(ownCalls[index]!.call_id, { type: "hangup" })));
   }
 
   let snapshotOffset = 0;
@@ -111,18 +145,25 @@ export async function recordHistory(options: RecordingOptions): Promise<void> {
   }
 
   const feedConsumer = new Consumer(cluster, { transport: "sse" }, random, addRecord);
-  const subscribers = SUBSCRIPTION_PLANS.map((plan) => new Consumer(cluster, plan, random, addRecord));
-  subscribers.push(...createPartitionConsumers(cluster, random, addRecord));
+  const subscribers = SUBSCRIPTION_PLANS.map(({ transport, subscription }, index) => {
+    const reader = selectReader(index, subscription!.filter);
+    const plan = { transport, subscription: { ...subscription!, filter: reader.filter } };
+    return new Consumer(reader.cluster, plan, random, addRecord);
+  });
+  subscribers.push(...createPartitionConsumers(selectReader, random, addRecord));
   const feedStopped = feedConsumer.consumeUntilStopped();
   const subscribersStopped = subscribers.map((subscriber) => subscriber.consumeUntilStopped().catch(recordFailure));
 
   const readSnapshot = (callId: string) => queryGateway<Snapshot>(`/v1/snapshot?call_ids=${callId}`);
   await Promise.all([
     recordSnapshots(),
+    hasTenants && sendForeignActions().catch(recordFailure),
     ...Array.from({ length: options.concurrentFlowCount }).flatMap(() => [
       runFlows(),
       lateRetries.resendUntilStopped(sender, stopSignal),
-      runLongCall(new CallDriver(sender, random), { random, stopSignal, addRecord, readSnapshot }).catch(recordFailure),
+      runLongCall(new CallDriver(sender, random, drawTenant()), { random, stopSignal, addRecord, readSnapshot }).catch(
+        recordFailure,
+      ),
     ]),
   ]);
   sender.close();

@@ -146,6 +146,21 @@ class BackupTest {
     }
 
     @Test
+    void restoresTenantsAndEndsTheirCallsUnderTheirIds() {
+        var acme = new TestTenant(cluster, traffic);
+        acme.createCall();
+        cluster.simulation.runFor(SECOND);
+        runBackup();
+
+        restoreCluster();
+
+        acme.verifyConfiguration();
+        assertThat(cluster.readFeed("gateway-1"))
+                .anyMatch(event -> event.getReason() == Event.Reason.DATA_LOSS)
+                .allMatch(event -> event.getTenant().equals(TestTenant.ID));
+    }
+
+    @Test
     void restoresTheCursorOfEachPartition() {
         Stream.generate(traffic::createCall).limit(30).forEach(_ -> cluster.simulation.runFor(SECOND / 10));
         Subscriptions subscriptions = getFeed().getSubscriptions();

@@ -2,6 +2,8 @@ package io.callswitch.feed;
 
 import io.callswitch.feed.store.EventStore;
 import io.callswitch.feed.subscription.SubscriptionRows.Row;
+import io.callswitch.protocol.ClusterSetting;
+import io.callswitch.protocol.ClusterView;
 import io.callswitch.runtime.Metrics;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -19,12 +21,19 @@ final class FeedHealth {
     private static final int MAX_SUBSCRIPTION_WARNINGS = 16;
 
     private final FeedStateMachine machine;
+    private final ClusterView cluster;
     private final EventStore store;
     private final FeedSpace space;
     private final Availability availability;
 
-    FeedHealth(FeedStateMachine machine, EventStore store, FeedSpace space, Availability availability) {
+    FeedHealth(
+            FeedStateMachine machine,
+            ClusterView cluster,
+            EventStore store,
+            FeedSpace space,
+            Availability availability) {
         this.machine = machine;
+        this.cluster = cluster;
         this.store = store;
         this.space = space;
         this.availability = availability;
@@ -90,6 +99,14 @@ final class FeedHealth {
             warnings.add("The holdback queue is full and pauses " + getPausedShardCount()
                     + " shards; restore the shard that has no owner");
         }
+        FeedState state = machine.getState();
+        TenantRetention.findWarning(
+                        cluster.getTenants().values(),
+                        cluster.getSettings().getValue(ClusterSetting.EVENT_RETENTION),
+                        space.computeMaxStoredBytes(),
+                        store.estimateCapacityRatio(state.getEndOffset() - state.getFloorOffset())
+                                >= RETENTION_WARNING_RATIO)
+                .ifPresent(warnings::add);
         List<Subscription> lagging = streamLaggingSubscriptions()
                 .sorted(Comparator.comparing(Subscription::expired).thenComparingLong(Subscription::ackedOffset))
                 .toList();

@@ -173,7 +173,7 @@ final class FeedSpace {
         return reportsByNodeId.getOrDefault(nodeId, UNKNOWN_DISK);
     }
 
-    private long computeMaxStoredBytes() {
+    long computeMaxStoredBytes() {
         if (!cluster.hasCurrentSettings()) {
             return Quantity.UNLIMITED;
         }
