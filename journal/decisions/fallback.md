@@ -20,3 +20,6 @@ A split by a fallback has no outcome, and an entry without one passed no request
 (`FallbackScenariosTest.passesOutcomesToSuccessorOfItsTransfer`).
 
 A call without a fallback pays one test of a field for each event. A call with one rewrites 9 bytes at each command.
+
+**A tenant's default.** The owner adds it at the creation, after the entry node has computed the fingerprint, so a retry is not a conflict once the default has changed. It applies to `incoming` only:
+a default is written for callers, and would otherwise answer or transfer an agent's consultation or a dialer's ringing call.

@@ -5,6 +5,7 @@ import { readdirSync, readFileSync } from "node:fs";
 import { createServer } from "node:net";
 import { join } from "node:path";
 import { after, test } from "node:test";
+import { setTimeout } from "node:timers/promises";
 import { Parser } from "@asyncapi/parser";
 import type * as api from "@callswitch/sdk";
 import { listenOnFreePort, ROOT_DIRECTORY, startCluster, waitUntil } from "@callswitch/testing";
@@ -409,6 +410,38 @@ test("a tenant is created, read, changed and deleted", async () => {
   await http.sendRequest("putTenant", { parameters, body: {}, expectedStatus: 409 });
   await http.sendRequest("putTenant", { parameters: { ...parameters, restore: true }, body: {} });
   await http.sendRequest("deleteTenant", { parameters });
+});
+
+test("a tenant's default fallback serves the incoming calls that have none", async () => {
+  const parameters = { tenant_id: "default" };
+  const fallback = { after_ms: 600_000, commands: [{ type: "blind_transfer", to: "+15550199" }] };
+  const putFallback = (value: object, expectedStatus: number) =>
+    http.sendRequest("putTenant", { parameters, body: { fallback: value }, expectedStatus });
+  const createCall = async (fields: object) => {
+    const body = { type: "incoming", trunk: "manual", to: "800", request_id: randomUUID(), ...fields };
+    const { call_id } = await http.sendRequest<api.CreateCallResult>("createCall", { body });
+    return http.sendRequest<api.Call>("getCall", { parameters: { call_id } });
+  };
+  await putFallback({ ...fallback, commands: [{ type: "hangup" }, { type: "answer" }] }, 400);
+  await putFallback({ ...fallback, commands: [{ type: "dial", to: "1", trunk: "carier" }] }, 404);
+  const request_id = randomUUID();
+  const earlier = await createCall({ request_id });
+
+  await putFallback(fallback, 200);
+  await waitUntil("a call has the default", async () => (await createCall({})).fallback?.after_ms === 600_000);
+  assert.deepEqual(await http.sendRequest("getTenant", { parameters }), { id: "default", fallback });
+  assert.deepEqual(await createCall({ request_id }), earlier);
+  assert.equal((await createCall({ type: "originate" })).fallback, undefined);
+  assert.equal((await createCall({ fallback: { ...fallback, after_ms: 700_000 } })).fallback?.after_ms, 700_000);
+
+  await putFallback({ after_ms: 1, commands: [{ type: "hangup" }] }, 200);
+  await waitUntil("the default ends a call", async () => {
+    const { call_id } = await createCall({});
+    await setTimeout(500);
+    return (await http.sendRequest<api.Call>("getCall", { parameters: { call_id } })).status === "ended";
+  });
+  await http.sendRequest("putTenant", { parameters, body: {} });
+  await waitUntil("no call has a default", async () => (await createCall({})).fallback === undefined);
 });
 
 test("each operation requires the documented scopes", async () => {

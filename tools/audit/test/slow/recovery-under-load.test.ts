@@ -3,6 +3,7 @@ import { after, before, test } from "node:test";
 import { parseOffset } from "../../src/client/event-stream.js";
 import type { CallEvent, Snapshot } from "../../src/client/model.js";
 import type { HistoryRecord } from "../../src/history.js";
+import { CALL_FLOWS } from "../../src/recorder/call-flows.js";
 import { recordHistory } from "../../src/recorder/recording.js";
 import { waitUntil } from "../../src/wait.js";
 import { Application } from "../support/application.js";
@@ -24,6 +25,7 @@ test("a recovery of shards under load loses only what the manual states", async 
   const records: HistoryRecord[] = [];
   const controller = new AbortController();
   const recording = recordHistory({
+    flows: CALL_FLOWS,
     cluster: cluster.file,
     seed: "1",
     concurrentFlowCount: 0,

@@ -164,6 +164,7 @@ TenantLimits:
     max_calls: {type: integer, minimum: 0, maximum: 1000000000000, description: Live calls.}
     max_calls_per_second: {type: integer, minimum: 0, maximum: 1000000000000, description: New calls.}
     max_event_bytes_per_second: {type: integer, minimum: 0, maximum: 1000000000000}
+    fallback: {$ref: '#/components/schemas/Fallback', description: The fallback of each incoming call that has none.}
 Tenant:
   allOf:
     - $ref: '#/components/schemas/TenantLimits'

@@ -258,7 +258,11 @@ class CommandLineTest {
 
     @Test
     void createsTenantWithItsTokenAndTrunk() {
-        runJsonCommand("tenants", "set", "acme", "--max-calls=10", "--max-calls-per-second=5");
+        String fallback = "{\"after_ms\":5000,\"commands\":[{\"type\":\"hangup\"}]}";
+        runJsonCommand("tenants", "set", "acme", "--fallback", fallback);
+        assertThat(runJsonCommand("tenants", "set", "acme", "--max-calls=10").path("fallback"))
+                .hasToString(fallback);
+        runJsonCommand("tenants", "set", "acme", "--fallback=none", "--max-calls-per-second=5");
         assertThat(runJsonCommand("tenants", "set", "acme", "--max-calls=unlimited"))
                 .hasToString("{\"id\":\"acme\",\"max_calls_per_second\":5}");
         assertThat(runJsonCommand("tenants").findValuesAsString("id")).containsExactly("default", "acme");

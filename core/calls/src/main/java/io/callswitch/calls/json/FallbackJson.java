@@ -13,8 +13,8 @@ import java.util.EnumSet;
 import java.util.Set;
 import tools.jackson.databind.JsonNode;
 
-/** The field {@code fallback} of commands, calls and events. */
-final class FallbackJson {
+/** The field {@code fallback} of commands, tenants, calls and events. */
+public final class FallbackJson {
     private static final Set<Command.Type> TYPES = EnumSet.of(
             Command.Type.ANSWER,
             Command.Type.UNHOLD,
@@ -29,9 +29,12 @@ final class FallbackJson {
 
     static void readFallback(FieldReader commandFields, Command.Builder command) {
         RequestObject object = commandFields.readObject("fallback");
-        if (object == null) {
-            return;
+        if (object != null) {
+            command.setFallback(parseFallback(object));
         }
+    }
+
+    public static Fallback parseFallback(RequestObject object) {
         var fields = new FieldReader(object);
         Fallback.Builder fallback = Fallback.newBuilder()
                 .setAfterMs((int) fields.requirePositiveInteger("after_ms", CallLimits.MAX_TIMEOUT_MILLIS));
@@ -52,12 +55,13 @@ final class FallbackJson {
                                 + exception.getProblem().detail());
             }
         }
-        int sizeBytes = command.setFallback(fallback).getFallback().getSerializedSize();
+        int sizeBytes = fallback.build().getSerializedSize();
         if (sizeBytes > CallLimits.MAX_FALLBACK_BYTES) {
             throw new ProblemException(
                     ErrorCode.REQUEST_TOO_LARGE,
                     "fallback has " + sizeBytes + " bytes, and the limit is " + CallLimits.MAX_FALLBACK_BYTES + ".");
         }
+        return fallback.build();
     }
 
     /** Writes a fallback that has not started, if {@code message} has one. */

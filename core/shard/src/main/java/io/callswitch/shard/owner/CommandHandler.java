@@ -10,6 +10,7 @@ import io.callswitch.protocol.Problem;
 import io.callswitch.protocol.ProblemException;
 import io.callswitch.protocol.proto.CallState;
 import io.callswitch.protocol.proto.Command;
+import io.callswitch.protocol.proto.TenantRecord;
 import io.callswitch.shard.owner.budget.Quotas;
 import io.callswitch.shard.owner.join.CallLocks;
 import io.callswitch.shard.owner.join.JoinCoordinator;
@@ -19,6 +20,7 @@ import io.callswitch.shard.owner.proposal.Proposer;
 import io.callswitch.shard.owner.signal.ReleaseWaits;
 import io.callswitch.shard.owner.task.RequestTask;
 import io.callswitch.shard.routing.Failures;
+import io.callswitch.shard.routing.ShardRequest;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -74,11 +76,26 @@ final class CommandHandler {
             outcomes.proposeCreation(
                     task,
                     CallEngine.createCall(
-                            task.getRequest().getTenant(), task.getRequest().getCommand(), proposer));
+                            task.getRequest().getTenant(), addDefaultFallback(task.getRequest()), proposer));
         } catch (ProblemException exception) {
             // The rejection depends on the command alone, so a retry gets it again.
             task.sendFailure(exception.getProblem());
         }
+    }
+
+    /** The request keeps its fingerprint, so a retry gets its first outcome after the default has changed. */
+    private Command addDefaultFallback(ShardRequest request) {
+        Command command = request.getCommand();
+        TenantRecord tenant = command.getType() != Command.Type.INCOMING || command.hasFallback()
+                ? null
+                : node.cluster().getTenants().get(request.getTenant());
+        if (tenant == null || !tenant.hasFallback() || !proposer.canWriteFormat4()) {
+            return command;
+        }
+        Command completed =
+                command.toBuilder().setFallback(tenant.getFallback()).build();
+        // The call must neither be refused for a trunk that its tenant has lost since, nor use it.
+        return checkTrunkNames(request.getTenant(), completed) == null ? completed : command;
     }
 
     void handleCommand(RequestTask task) {

@@ -1,11 +1,16 @@
 package io.callswitch.server.admin;
 
 import com.google.protobuf.Descriptors.FieldDescriptor;
+import io.callswitch.calls.fallback.Fallbacks;
+import io.callswitch.calls.json.FallbackJson;
+import io.callswitch.calls.json.RequestObject;
 import io.callswitch.controller.ClusterAdmin;
 import io.callswitch.protocol.ClusterView;
 import io.callswitch.protocol.ErrorCode;
 import io.callswitch.protocol.ProblemException;
 import io.callswitch.protocol.Tenants;
+import io.callswitch.protocol.Trunks;
+import io.callswitch.protocol.proto.Command;
 import io.callswitch.protocol.proto.Scope;
 import io.callswitch.protocol.proto.TenantRecord;
 import io.callswitch.runtime.Scheduler;
@@ -18,7 +23,9 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import tools.jackson.core.JsonGenerator;
+import tools.jackson.databind.JsonNode;
 
 /** Creates, reads, changes and deletes tenants. Every node serves them. */
 public record TenantRoutes(Scheduler core, ClusterAdmin admin, ClusterView cluster) {
@@ -68,9 +75,14 @@ public record TenantRoutes(Scheduler core, ClusterAdmin admin, ClusterView clust
 
     private void putTenant(Exchange exchange) {
         var builder = TenantRecord.newBuilder().setId(parseId(exchange));
+        JsonNode body = exchange.readJsonObject();
         var fields = new RequestFields(
-                exchange.readJsonObject(),
-                LIMIT_FIELDS.stream().map(FieldDescriptor::getName).toList());
+                body,
+                Stream.concat(LIMIT_FIELDS.stream().map(FieldDescriptor::getName), Stream.of("fallback"))
+                        .toList());
+        if (fields.hasField("fallback")) {
+            setFallback(builder, body.path("fallback"));
+        }
         for (FieldDescriptor field : LIMIT_FIELDS) {
             if (fields.hasField(field.getName())) {
                 builder.setField(field, fields.requireNonNegativeInteger(field.getName(), MAX_LIMIT));
@@ -87,6 +99,26 @@ public record TenantRoutes(Scheduler core, ClusterAdmin admin, ClusterView clust
                 admin,
                 (guarded, callback) -> guarded.putTenant(tenant, "true".equals(restore), callback),
                 Json.writeObject(generator -> writeTenant(generator, tenant)));
+    }
+
+    private void setFallback(TenantRecord.Builder tenant, JsonNode json) {
+        if (!json.isObject()) {
+            throw RequestFields.createProblem("fallback", "must be a JSON object");
+        }
+        tenant.setFallbackJson(json.toString())
+                .setFallback(FallbackJson.parseFallback(
+                        RequestObject.parseBody(tenant.getFallbackJsonBytes().toByteArray())));
+        for (Command command : Fallbacks.listCommands(tenant.getFallback())) {
+            String trunk = command.getTrunk();
+            boolean isUsable = cluster.getTrunkNames().contains(trunk)
+                    && Tenants.canAccess(Trunks.getTenant(trunk, cluster.getTenantsByTrunk()), tenant.getId());
+            if (!isUsable && !List.of("", Trunks.MANUAL, Trunks.SIMULATOR).contains(trunk)) {
+                throw new ProblemException(
+                        ErrorCode.TRUNK_NOT_FOUND,
+                        "fallback names the trunk \"" + trunk + "\", which tenant " + Tenants.formatId(tenant.getId())
+                                + " does not have.");
+            }
+        }
     }
 
     private void deleteTenant(Exchange exchange) {
@@ -121,6 +153,9 @@ public record TenantRoutes(Scheduler core, ClusterAdmin admin, ClusterView clust
 
     private static void writeTenant(JsonGenerator generator, TenantRecord tenant) {
         generator.writeStringProperty("id", Tenants.formatId(tenant.getId()));
+        if (tenant.hasFallback()) {
+            generator.writeName("fallback").writeRawValue(tenant.getFallbackJson());
+        }
         for (FieldDescriptor field : LIMIT_FIELDS) {
             if (tenant.hasField(field)) {
                 generator.writeNumberProperty(field.getName(), (Long) tenant.getField(field));

@@ -92,7 +92,7 @@ public final class CallCommand implements Runnable {
         return command;
     }
 
-    private static JsonNode parseJson(String field, String value) {
+    public static JsonNode parseJson(String field, String value) {
         try {
             return Json.MAPPER.readValue(value, JsonNode.class);
         } catch (JacksonException exception) {

@@ -1,5 +1,6 @@
 package io.callswitch.cli.cluster;
 
+import io.callswitch.cli.application.CallCommand;
 import io.callswitch.cli.support.CommandException;
 import io.callswitch.cli.support.ConnectionOptions;
 import io.callswitch.cli.support.Output;
@@ -50,6 +51,14 @@ public final class TenantsCommand implements Runnable {
                 description = "The size of its events, or unlimited.")
         void setMaxEventBytesPerSecond(String value) {
             putLimit("max_event_bytes_per_second", value);
+        }
+
+        @Option(
+                names = "--fallback",
+                paramLabel = "JSON",
+                description = "The default fallback of its incoming calls, or none.")
+        void setFallback(String value) {
+            changes.put("fallback", value.equals("none") ? null : CallCommand.parseJson("--fallback", value));
         }
 
         private void putLimit(String field, String value) {

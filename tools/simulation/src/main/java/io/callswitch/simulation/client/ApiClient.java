@@ -26,12 +26,14 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ObjectNode;
 
 /** One tenant's application, which sends commands, signals and reads for calls that exist, and records every attempt and response. */
 public final class ApiClient {
@@ -216,6 +218,13 @@ public final class ApiClient {
         };
     }
 
+    /** The checker's rules name a code as the API does. */
+    private static byte[] renderProblem(Problem problem) {
+        ObjectNode json = JsonMapper.shared().valueToTree(problem);
+        return JsonMapper.shared()
+                .writeValueAsBytes(json.put("code", problem.code().name().toLowerCase(Locale.ROOT)));
+    }
+
     private void recordResponse(String requestId, Result<CommandResult> result) {
         switch (result) {
             case Result.Success<CommandResult>(CommandResult value) -> {
@@ -223,10 +232,7 @@ public final class ApiClient {
                 reads.observeSequence(value.getCallId(), value.getSequence());
             }
             case Result.Failure<CommandResult>(Problem problem) ->
-                checker.recordResponse(
-                        requestId,
-                        problem.code().getStatus(),
-                        JsonMapper.shared().writeValueAsBytes(problem));
+                checker.recordResponse(requestId, problem.code().getStatus(), renderProblem(problem));
         }
     }
 }
