@@ -53,3 +53,11 @@ real events, so a real search reads about 1.7 MB for each file instead of 0.2. T
 While a test suite ran on the same threads, the last row reached 2.7 s and 5.9 s. The version with the AWS SDK is commit 2d8ba259. The wrong guess was that the index would matter: a search that finds nothing takes 0.9 to 1.3 s, mostly for loading 3,000 classes.
 A class data archive saved another 0.5 s, but needs a writable cache and took 3.8 s to create, so it is not used. S3 misses the aim of 2 s. It gets three range requests for each index object,
 of which the third only checks the version; comparing entity tags would remove that one.
+
+On a quiet machine with 32 cores, at 9e976abf, four instances with 16 partitions drained 5.4 million events at 630,000 to 850,000 a second, from their fourth second on. On 103 million events, `find --call-id` took
+1.2-1.4 s in a directory and 1.7-1.8 s on SeaweedFS, and `find --number` 1.4-1.5 s and 1.9-2.1 s. One `journal` of three on SeaweedFS printed nothing, and its error was not captured. That script ignored
+errors of its upload, so a file may have been missing. Fifteen runs on a smaller archive did not repeat it.
+
+## Tenants
+
+A writer whose token has one tenant would skip the events of a tenant that is added later, and only `verify` would tell. So `run` refuses any token but one for all tenants.

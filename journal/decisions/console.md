@@ -39,3 +39,8 @@ The screenshots showed three faults that the passing tests had not:
   calls offline. The page now shows `draining` while its own drain request is unanswered.
 - A separate column for the drain's progress made the other cells wrap. The progress now replaces the ownership bar.
 - A closed call showed empty panels for legs and attributes.
+
+## 70,000 subscriptions
+
+The page downloaded every subscription each second, which is 70 requests and about 30 MB at that size (an estimate). A slow sweep in the page would leave a search waiting for a minute.
+So the gateway ranks them (`search=`), one page of 1,000 in each task of its core thread, with 1 ms between them. An index by lag was not built, because every acknowledgment would pay for it.

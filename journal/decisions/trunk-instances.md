@@ -53,3 +53,6 @@ exact and equal to the phones' records. The hangups of a killed process's 150 le
 
 `trunk-failure` at scale 0.08, with all processes on three contended cores and a generator that was 372 ms late, had no violation, and ended the lost legs after 7.7 s. It failed
 all the same, because the generator then counted the steps of the lost legs' peers as failures.
+
+These were repeated once at 9e976abf. The rolling restart handed off 5,040 and 7,531 legs in 1.3 and 1.9 s, with 10,475 exact bills, and a killed process's 5,000 hangups had arrived after 4.1 s.
+`trunk-failure` stalled for 162 ms at the duplicate and 424 ms in the restart, and ended the killed legs after 4.4 s; its generator was 22 ms late at p99.
