@@ -56,6 +56,24 @@ class BacklogTest {
     }
 
     @Test
+    void spendsMostOfItsTimeOnTheOneScanThatServesScatteredStreams() {
+        node = new TestGateway(1, DeliverySettings.createSmall());
+        node.publishEvents("sales", 60_000);
+        long byteCount =
+                node.feed.events.stream().mapToLong(Event::getSerializedSize).sum();
+        Filter rare = Filter.newBuilder().addQueues("support").build();
+        for (int index = 0; index < 32; index++) {
+            startStream(rare, index < 24 ? 0 : 5_000L * (index - 23));
+        }
+
+        node.runUntil(() -> node.getMetric("live_streams") == 32);
+
+        double scanCount =
+                node.getMetric("page_reads") * DeliverySettings.createSmall().pageBytes() / (double) byteCount;
+        assertThat(scanCount).isBetween(1.0, 1.4);
+    }
+
+    @Test
     void servesTheLastSecondsFromMemory() {
         publishAgentEvents(10);
         node.simulation.runFor(3 * TestGateway.SECOND_MICROS);

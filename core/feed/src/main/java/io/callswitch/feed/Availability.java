@@ -4,11 +4,15 @@ import io.callswitch.protocol.ErrorCode;
 import io.callswitch.protocol.Result;
 import io.callswitch.runtime.Environment;
 import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Decides whether the local replica may serve consumers. */
 final class Availability {
     /** A replica that is short of CPU time reads its leader's messages late, and takes that for the leader's loss. */
     private static final long OVERLOAD_TIMEOUT_MICROS = 15_000_000;
+
+    private static final Logger LOGGER = LoggerFactory.getLogger(Availability.class);
 
     private final Environment environment;
     private final long leaderlessTimeoutMicros;
@@ -44,7 +48,14 @@ final class Availability {
             caughtUpMicros = nowMicros;
         }
         long timeoutMicros = overloaded && available ? OVERLOAD_TIMEOUT_MICROS : leaderlessTimeoutMicros;
-        setAvailable(storeComplete && nowMicros - timeoutMicros <= caughtUpMicros);
+        if (!storeComplete) {
+            becomeUnavailable("its store misses events");
+        } else if (nowMicros - timeoutMicros > caughtUpMicros) {
+            becomeUnavailable("it has no leader, or its disk is full or behind");
+        } else if (!available) {
+            available = true;
+            listener.onAvailabilityChanged(true);
+        }
     }
 
     /** See {@link Feed#setGatewaysOverloaded}. */
@@ -55,20 +66,21 @@ final class Availability {
     /** Reports that the replica reaches neither a leader nor a majority of the voters. */
     void onIsolated() {
         if (!overloaded) {
-            reset();
+            reset("it reaches no majority of the sequencers");
         }
     }
 
     /** Makes the replica unavailable until its log has caught up again. */
-    void reset() {
+    void reset(String cause) {
         caughtUpMicros = Long.MIN_VALUE;
-        setAvailable(false);
+        becomeUnavailable(cause);
     }
 
-    private void setAvailable(boolean value) {
-        if (available != value) {
-            available = value;
-            listener.onAvailabilityChanged(value);
+    private void becomeUnavailable(String cause) {
+        if (available) {
+            LOGGER.warn("{} stops serving the feed, because {}", environment.nodeId(), cause);
+            available = false;
+            listener.onAvailabilityChanged(false);
         }
     }
 }

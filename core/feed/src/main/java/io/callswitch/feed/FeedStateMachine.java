@@ -159,7 +159,7 @@ final class FeedStateMachine implements StateMachine {
         while (published.readEntry()) {
             if (published.getGap() != null
                     && published.getPreviousIndex() == state.getSequencer().getLastIndex(published.getShard())) {
-                availability.reset();
+                availability.reset("a shard has lost events that the feed lacks");
                 state.expireAllOffsets();
             }
             EventHeader refusedEvent = state.getSequencer().takeEntry(published, maxHoldbackBytes, releasedEvents);
@@ -211,7 +211,7 @@ final class FeedStateMachine implements StateMachine {
     }
 
     private void replaceState(FeedSnapshot snapshot) {
-        availability.reset();
+        availability.reset("a snapshot or its removal replaces its state");
         forwarder.failOperations("Node " + environment.nodeId() + " replaced its state of the feed");
         state = new FeedState(snapshot, environment.scheduler(), listener);
         store.requireThrough(state.getOffsets().toStored(state.getEndOffset()));

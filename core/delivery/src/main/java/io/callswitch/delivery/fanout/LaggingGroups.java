@@ -10,7 +10,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The groups of one loop that are behind its live group. None passes the next one: it merges with it. Equal shares would leave
- * many groups slower than the feed, so that none ever merged. Three policies therefore take turns at choosing the group that reads.
+ * many groups slower than the feed, so that none ever merged. Three policies therefore take turns at choosing the group that reads. Equal turns would
+ * spend two thirds of a storm's time on groups that the sweep passes anyway, so a minor group gets fewer.
  */
 final class LaggingGroups {
     /** A reader joins a group that has to pass at most this part of a step to reach it, at the usual size of an event. */
@@ -18,6 +19,11 @@ final class LaggingGroups {
 
     private static final int MIN_DISTANCE_EVENTS = 256;
     private static final int GROUPS_RANKED_PER_MICROSECOND = 64;
+
+    /** A group is minor if the sweep finishes this many times as many readers for each event that it scans. */
+    private static final int MINOR_GROUP_RATIO = 8;
+    /** The sweep will repeat the work of a minor group, so it gets this many times as much time as a policy that serves one. */
+    private static final int SWEEP_TO_MINOR_TIME_RATIO = 6;
 
     private final LoopContext context;
     private final ReaderGroup liveGroup;
@@ -28,10 +34,16 @@ final class LaggingGroups {
 
     private final FairQueue<ReaderGroup> turns = new FairQueue<>();
     private final PageLoader.Lane turnLane = new PageLoader.Lane(/* readsAhead= */ false);
+
     private final List<Policy> policies = List.of(
             new Policy(this::findNearestGroup, new PageLoader.Lane(/* readsAhead= */ true)),
             new Policy(this::findSweepingGroup, new PageLoader.Lane(/* readsAhead= */ true)),
             new Policy(this::findGroupInTurn, turnLane));
+
+    /** The readers that the latest selection of the sweep finishes, for each event that it scans. */
+    private double sweepReadersPerEvent;
+
+    private long sweepMicros;
     private long passedEventCount;
     private int policyIndex;
 
@@ -41,7 +53,17 @@ final class LaggingGroups {
     /** Negative after a cycle whose last step exceeded its allowance. */
     private long balanceMicros;
 
-    private record Policy(Supplier<ReaderGroup> selector, PageLoader.Lane lane) {}
+    private static final class Policy {
+        final Supplier<ReaderGroup> selector;
+        final PageLoader.Lane lane;
+        /** The policy serves no minor group until {@code sweepMicros} has reached this. */
+        long resumeAtSweepMicros;
+
+        Policy(Supplier<ReaderGroup> selector, PageLoader.Lane lane) {
+            this.selector = selector;
+            this.lane = lane;
+        }
+    }
 
     LaggingGroups(LoopContext context, ReaderGroup liveGroup, PageLoader loader) {
         this.context = context;
@@ -93,19 +115,40 @@ final class LaggingGroups {
         int idlePolicyCount = 0;
         while (removeEmptyGroups() && balanceMicros > 0 && idlePolicyCount < policies.size()) {
             policyIndex = (policyIndex + 1) % policies.size();
-            Policy policy = policies.get(policyIndex);
-            var budget = new WorkBudget(context.settings().turnMicros());
-            ReaderGroup group = policy.selector().get();
-            long previousOffset = group.getOffset();
-            serveGroup(group, policy.lane(), budget);
-            passedEventCount += group.getOffset() - previousOffset;
-            if (budget.getUsedMicros() > 0 && hasFinishedTurn(group, policy.lane())) {
-                groupInTurn = null;
-            }
-            idlePolicyCount = budget.getUsedMicros() == 0 ? idlePolicyCount + 1 : 0;
-            balanceMicros -= budget.getUsedMicros() + groups.size() / GROUPS_RANKED_PER_MICROSECOND;
+            long usedMicros = runTurn(policies.get(policyIndex));
+            idlePolicyCount = usedMicros == 0 ? idlePolicyCount + 1 : 0;
+            balanceMicros -= usedMicros + groups.size() / GROUPS_RANKED_PER_MICROSECOND;
         }
         return !groups.isEmpty() && idlePolicyCount < policies.size();
+    }
+
+    /** Returns the estimated time, which is 0 if the policy waits for a read or for the sweep. */
+    private long runTurn(Policy policy) {
+        ReaderGroup sweepingGroup = findSweepingGroup();
+        ReaderGroup group = policy.selector.get();
+        boolean minor = !group.equals(sweepingGroup)
+                && MINOR_GROUP_RATIO * group.countReaders() < sweepReadersPerEvent * getDistance(group);
+        if (minor && sweepMicros < policy.resumeAtSweepMicros) {
+            return 0;
+        }
+        var budget = new WorkBudget(context.settings().turnMicros());
+        long previousOffset = group.getOffset();
+        serveGroup(group, policy.lane, budget);
+        passedEventCount += group.getOffset() - previousOffset;
+        long usedMicros = budget.getUsedMicros();
+        if (usedMicros > 0 && hasFinishedTurn(group, policy.lane)) {
+            groupInTurn = null;
+        }
+        if (minor) {
+            policy.resumeAtSweepMicros = sweepMicros + SWEEP_TO_MINOR_TIME_RATIO * usedMicros;
+        } else if (group.equals(sweepingGroup)) {
+            sweepMicros += usedMicros;
+        }
+        return usedMicros;
+    }
+
+    private double getDistance(ReaderGroup group) {
+        return (double) Math.max(MIN_DISTANCE_EVENTS, liveGroup.getOffset() - group.getOffset());
     }
 
     /** Returns whether any group remains. */
@@ -131,11 +174,10 @@ final class LaggingGroups {
         double readerCount = 0;
         for (ReaderGroup group : groups.reversed()) {
             readerCount += group.countReaders();
-            double score = readerCount
-                    * readerCount
-                    / (double) Math.max(MIN_DISTANCE_EVENTS, liveGroup.getOffset() - group.getOffset());
+            double score = readerCount * readerCount / getDistance(group);
             if (score > bestScore) {
                 bestScore = score;
+                sweepReadersPerEvent = score / readerCount;
                 best = group;
             }
         }
