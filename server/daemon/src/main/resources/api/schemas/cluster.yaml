@@ -111,6 +111,9 @@ Health:
     degraded:
       description: Present in `/healthz` while the gateway is much slower than the others, so that consumers should leave it.
       type: boolean
+    saturated:
+      description: Present in `/healthz` while the gateway is short of CPU time, so that consumers should not move to it.
+      type: boolean
 TrunkInstance:
   description: One process of a trunk. Its figures are those of its last heartbeat, and 0 for a process of release 0.3.0.
   type: object

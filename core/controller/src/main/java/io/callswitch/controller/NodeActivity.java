@@ -44,7 +44,7 @@ public interface NodeActivity {
         return 0;
     }
 
-    /** Returns whether the node is a gateway, and most of the others are too short of CPU time to take its streams. */
+    /** Returns whether the node is a gateway, and many of the others are too short of CPU time to take its streams. */
     default boolean areOtherGatewaysSaturated() {
         return false;
     }

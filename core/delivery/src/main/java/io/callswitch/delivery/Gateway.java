@@ -84,7 +84,12 @@ public final class Gateway {
         new StreamBalancer(environment, cluster, feed, registry, loops, () -> warmingUp, hasBetterGateways).start();
     }
 
-    /** Returns whether most other gateways are short of CPU time. May be called from any thread. */
+    /** Returns whether this gateway is short of CPU time. May be called from any thread. */
+    public boolean isSaturated() {
+        return registry.isSaturated();
+    }
+
+    /** Returns whether many other gateways are short of CPU time. May be called from any thread. */
     public boolean arePeersSaturated() {
         return registry.arePeersSaturated();
     }

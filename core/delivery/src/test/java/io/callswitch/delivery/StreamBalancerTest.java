@@ -223,6 +223,19 @@ class StreamBalancerTest implements ClusterView {
     }
 
     @Test
+    void sendsNoStreamOfADegradedGatewayToASaturatedOne() {
+        simulation.getMachine("b").setSaturated(true);
+        addClients(/* failsOver= */ true);
+        runSeconds(3);
+
+        healthByNodeId.put("a", Health.DEGRADED);
+        runSeconds(10);
+
+        assertThat(clients).allMatch(client -> client.gatewayIndex == 2);
+        assertThat(reconnectCount).isEqualTo(clients.size());
+    }
+
+    @Test
     void givesStreamsToARecoveringGatewayWhileTheOthersAreSaturated() {
         healthByNodeId.put("c", Health.RECOVERING);
         List.of("a", "b").forEach(nodeId -> simulation.getMachine(nodeId).setSaturated(true));

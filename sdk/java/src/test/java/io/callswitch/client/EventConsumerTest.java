@@ -165,12 +165,17 @@ class EventConsumerTest extends ScriptedCluster {
         }
     }
 
-    @Test
-    void staysOnSilentGatewayWhileTheOthersAreSilentToo() throws Exception {
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void staysOnSilentGatewayWhileTheOthersAreSilentOrSaturated(boolean saturated) throws Exception {
         try (var client =
                 configureClient().failoverTimeout(Duration.ofMillis(200)).build()) {
             var consumer = configureStream(client).listener(disconnectRecorder).start(this::recordEvent);
-            second.pause();
+            if (saturated) {
+                second.reportSaturation();
+            } else {
+                second.pause();
+            }
             first.takeRequest().startStream(0, 41);
             assertThat(consumer.getReadiness().join()).isEqualTo(41);
             first.pause();

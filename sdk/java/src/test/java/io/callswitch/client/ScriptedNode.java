@@ -81,6 +81,10 @@ final class ScriptedNode implements AutoCloseable {
         probeResponse = "{'degraded':true}";
     }
 
+    void reportSaturation() {
+        probeResponse = "{'saturated':true}";
+    }
+
     void reportSite(String site) {
         probeResponse = "{'site':'" + site + "'}";
     }

@@ -262,6 +262,7 @@ final class NodeServer implements AutoCloseable {
                                                 || node.getFeed().isAvailable())),
                         controller::isRefusingStreams,
                         () -> controller.getHealth(config.nodeId()) != Health.HEALTHY && !controller.isSlowInDelivery(),
+                        () -> node.getGateway() != null && node.getGateway().isSaturated(),
                         () -> controller.getSites().getLocalSite())
                 .register(router);
         new MetricsRoute(core, metrics, access.tokens(), controller::hasTenants, config.dataDir()).register(router);

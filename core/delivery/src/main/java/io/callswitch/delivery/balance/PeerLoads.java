@@ -17,6 +17,8 @@ final class PeerLoads {
     private static final Channel<GatewayLoad> CHANNEL = new Channel<>(Channel.Id.STREAM_BALANCE, GatewayLoad.parser());
     private static final long LIFETIME_MICROS = 5 * StreamBalancer.TICK_MICROS / 2;
 
+    private static final int ACCEPTING_TO_SATURATED_RATIO = 3;
+
     private final Environment environment;
     private final ClusterView cluster;
     private final Map<String, ReceivedLoad> loadsByNodeId = new TreeMap<>();
@@ -48,9 +50,13 @@ final class PeerLoads {
         }
     }
 
-    /** Returns whether more of the other gateways are saturated than accept streams. */
-    boolean areMostSaturated() {
-        return countLoads(GatewayLoad::getSaturated) > countLoads(GatewayLoad::getAcceptsStreams);
+    /** Returns whether so many of the other gateways are saturated that a stream which is closed with no target would often reach one. */
+    boolean areManySaturated() {
+        return ACCEPTING_TO_SATURATED_RATIO * countSaturated() > countLoads(GatewayLoad::getAcceptsStreams);
+    }
+
+    long countSaturated() {
+        return countLoads(GatewayLoad::getSaturated);
     }
 
     private long countLoads(Predicate<GatewayLoad> condition) {

@@ -63,7 +63,7 @@ public final class StreamBalancer {
     private double feedEventsPerSecond;
     private boolean balancing;
     private long linkHoldEndMicros = Long.MIN_VALUE;
-    /** For how many consecutive ticks most other gateways have been saturated. */
+    /** For how many consecutive ticks many other gateways have been saturated. */
     private int peerSaturatedTicks;
 
     private int waitTicks = MIN_WAIT_TICKS;
@@ -112,7 +112,7 @@ public final class StreamBalancer {
     }
 
     private void onPeerLoadsChanged() {
-        registry.setPeersSaturated(peerLoads.areMostSaturated());
+        registry.setPeersSaturated(peerLoads.areManySaturated());
         shedder.shedIfDegraded();
     }
 
@@ -127,6 +127,7 @@ public final class StreamBalancer {
         if (shedder.shedForLink(samples)) {
             linkHoldEndMicros = core.getMonotonicMicros() + LINK_HOLD_MICROS;
         }
+        registry.setSaturated(measurement.saturated());
         long cost = ShedPlanner.sumCosts(samples);
         peerLoads.reportLoad(GatewayLoad.newBuilder()
                 .setCost(cost)

@@ -22,7 +22,7 @@ final class StreamShedder {
     private static final long EVACUATION_MICROS = 1_500_000;
     /** Longer than a gateway stays degraded after its last slow tick. */
     private static final long STEP_INTERVAL_MICROS = 700_000;
-    /** A target's report is up to two steps old, so in one step it gains at most this part of its cost, or of this gateway's if that is higher. */
+    /** A target's report is up to two steps old, so in one step it gains at most this part of its cost, or of this gateway's if that is higher. The saturated gateways share that. */
     private static final double MAX_TARGET_GAIN = 0.25;
 
     private static final Problem SHED =
@@ -72,11 +72,9 @@ final class StreamShedder {
         if (stepScheduled) {
             return;
         }
-        if (cluster.getHealth(environment.nodeId()) != Health.DEGRADED
-                || !hasBetterGateways.getAsBoolean()
-                || peerLoads.areMostSaturated()) {
+        if (cluster.getHealth(environment.nodeId()) != Health.DEGRADED) {
             stepCount = 0;
-        } else if (cluster.isSlowInDelivery()) {
+        } else if (cluster.isSlowInDelivery() || !hasBetterGateways.getAsBoolean() || peerLoads.areManySaturated()) {
             shedNextStreams();
             scheduleStep(STEP_INTERVAL_MICROS);
         } else {
@@ -87,7 +85,7 @@ final class StreamShedder {
         }
     }
 
-    /** Fewer streams end a delay of delivery. */
+    /** Fewer streams end a delay of delivery. Unlike an evacuation, this moves streams only to gateways that accept them. */
     private void shedNextStreams() {
         String localUrl = registry.getGatewayUrl();
         List<StreamMover.Sample> samples = StreamMover.listSamples(movers);
@@ -113,6 +111,7 @@ final class StreamShedder {
                 nearCosts.isEmpty() ? peerLoads.findTargetCosts(/* distant= */ true) : nearCosts;
         Map<String, Long> costs = new TreeMap<>(reportedCosts);
         String localUrl = registry.getGatewayUrl();
+        double maxGain = MAX_TARGET_GAIN / (double) (1 + peerLoads.countSaturated());
         long previousCount = shedCount;
         for (StreamMover.Sample sample : samples) {
             if (!costs.isEmpty() && sample.stream().getSink().hasAlternative(localUrl)) {
@@ -120,7 +119,7 @@ final class StreamShedder {
                         .getKey();
                 long reportedCost = Objects.requireNonNull(reportedCosts.get(targetId));
                 long gain = costs.merge(targetId, sample.cost(), Long::sum) - reportedCost;
-                if ((double) gain > MAX_TARGET_GAIN * (double) Math.max(reportedCost, localCost)) {
+                if ((double) gain > maxGain * (double) Math.max(reportedCost, localCost)) {
                     costs.remove(targetId);
                 }
                 shedCount++;

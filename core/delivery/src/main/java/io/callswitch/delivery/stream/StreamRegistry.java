@@ -49,6 +49,7 @@ public final class StreamRegistry implements FeedListener {
 
     private final Set<SubscriptionKey> partitionedKeys = new LinkedHashSet<>();
     private volatile String gatewayUrl = "";
+    private volatile boolean saturated;
     private volatile boolean peersSaturated;
     private boolean draining;
     private boolean degraded;
@@ -105,7 +106,16 @@ public final class StreamRegistry implements FeedListener {
         gatewayUrl = url;
     }
 
-    /** Returns whether most other gateways are short of CPU time, so that a refused or closed stream has no better one. Thread-safe. */
+    /** Returns whether this gateway is short of CPU time. Thread-safe. */
+    public boolean isSaturated() {
+        return saturated;
+    }
+
+    public void setSaturated(boolean saturated) {
+        this.saturated = saturated;
+    }
+
+    /** Returns whether many other gateways are short of CPU time, so that a refused or closed stream has no better one. Thread-safe. */
     public boolean arePeersSaturated() {
         return peersSaturated;
     }

@@ -176,15 +176,17 @@ public final class Consumers {
         return Math.min(gateways.endpoints().size() - 1, MAX_COMPARED_GATEWAY_COUNT);
     }
 
-    /** Runs {@code onAnswered} if {@code minAnswerCount} of the compared gateways other than {@code gateway} answer within {@code timeout}. */
+    /** Runs {@code onAnswered} if {@code minAnswerCount} of the compared gateways other than {@code gateway} answer within {@code timeout}, and are not saturated. */
     private void probeOtherGateways(Endpoint gateway, Duration timeout, int minAnswerCount, Runnable onAnswered) {
         var missingAnswerCount = new AtomicInteger(minAnswerCount);
         shuffledGateways.stream()
                 .filter(other -> !other.equals(gateway))
                 .sorted(Comparator.comparing(other -> !other.isHealthy() || other.isRemote()))
                 .limit(MAX_COMPARED_GATEWAY_COUNT)
-                .forEach(other -> requests.probeLiveness(other, timeout).thenAccept(alive -> {
-                    if (alive && missingAnswerCount.decrementAndGet() == 0) {
+                .forEach(other -> requests.fetchOnce(other, "/healthz", timeout, body -> {
+                    if (!body.isMissingNode()
+                            && !body.path("saturated").asBoolean(false)
+                            && missingAnswerCount.decrementAndGet() == 0) {
                         onAnswered.run();
                     }
                 }));

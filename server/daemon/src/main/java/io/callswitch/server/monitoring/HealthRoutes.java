@@ -20,6 +20,7 @@ public final class HealthRoutes {
     private final BooleanSupplier isReadyExceptForOutages;
     private final BooleanSupplier isRefusingStreams;
     private final BooleanSupplier isSlow;
+    private final BooleanSupplier isSaturated;
     private final Supplier<String> site;
 
     /** The suppliers run on {@code core}. */
@@ -29,12 +30,14 @@ public final class HealthRoutes {
             BooleanSupplier isReadyExceptForOutages,
             BooleanSupplier isRefusingStreams,
             BooleanSupplier isSlow,
+            BooleanSupplier isSaturated,
             Supplier<String> site) {
         this.core = core;
         this.isReady = isReady;
         this.isReadyExceptForOutages = isReadyExceptForOutages;
         this.isRefusingStreams = isRefusingStreams;
         this.isSlow = isSlow;
+        this.isSaturated = isSaturated;
         this.site = site;
     }
 
@@ -51,6 +54,9 @@ public final class HealthRoutes {
             generator.writeStringProperty("status", "alive").writeStringProperty("site", site.get());
             if (degraded) {
                 generator.writeBooleanProperty("degraded", true);
+            }
+            if (isSaturated.getAsBoolean()) {
+                generator.writeBooleanProperty("saturated", true);
             }
         }));
     }
