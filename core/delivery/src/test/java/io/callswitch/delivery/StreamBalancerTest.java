@@ -8,6 +8,7 @@ import io.callswitch.feed.proto.Filter;
 import io.callswitch.protocol.ClusterView;
 import io.callswitch.protocol.Health;
 import io.callswitch.protocol.proto.ClusterNode;
+import io.callswitch.protocol.proto.Event;
 import io.callswitch.protocol.proto.Role;
 import io.callswitch.testkit.Simulation;
 import java.util.ArrayList;
@@ -287,6 +288,25 @@ class StreamBalancerTest implements ClusterView {
 
         assertThat(reconnectCount).isEqualTo(expectedMoveCount);
         assertThat(blocked).filteredOn(client -> client.gatewayIndex != 0).hasSize(expectedMoveCount);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1,true,0", "2,false,0", "2,true,1"})
+    void movesAStreamWithAHighRateOnlyIfItIsLateBesideAnother(int streamCount, boolean late, int expectedMoveCount) {
+        for (int index = 0; index < streamCount; index++) {
+            clients.add(new Client(TestGateway.ALL, /* failsOver= */ true));
+        }
+        TestGateway node = gateways.getFirst();
+        List<Event> events = node.createEvents("q0", 6_000);
+        for (int step = 0; step < 70; step++) {
+            node.submitToCore(() -> node.feed.appendEvents(events));
+            simulation.runFor(SECOND_MICROS / 10);
+            if (late && step == 20) {
+                clients.getFirst().sink.drainBuffer(1);
+            }
+        }
+
+        assertThat(clients).filteredOn(client -> client.sink.hasEnded()).hasSize(expectedMoveCount);
     }
 
     private void degradeDelivery() {

@@ -8,6 +8,7 @@ import io.callswitch.protocol.proto.Role;
 import io.callswitch.runtime.Channel;
 import io.callswitch.runtime.Environment;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -77,6 +78,10 @@ final class PeerLoads {
             }
         });
         return costs;
+    }
+
+    int getHighRateStreamCount(String nodeId) {
+        return Objects.requireNonNull(loadsByNodeId.get(nodeId)).load().getHighRateStreamCount();
     }
 
     String findUrl(String nodeId) {

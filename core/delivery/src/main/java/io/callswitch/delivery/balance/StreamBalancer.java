@@ -127,10 +127,13 @@ public final class StreamBalancer {
         if (shedder.shedForLink(samples)) {
             linkHoldEndMicros = core.getMonotonicMicros() + LINK_HOLD_MICROS;
         }
+        shedder.separateHighRateStreams(samples);
         registry.setSaturated(measurement.saturated());
         long cost = ShedPlanner.sumCosts(samples);
         peerLoads.reportLoad(GatewayLoad.newBuilder()
                 .setCost(cost)
+                .setHighRateStreamCount((int)
+                        samples.stream().filter(StreamMover.Sample::hasHighRate).count())
                 .setSaturated(measurement.saturated())
                 .setAcceptsStreams(measurement.hasCapacity() && isAcceptingStreams())
                 .build());
@@ -175,7 +178,7 @@ public final class StreamBalancer {
         String localUrl = registry.getGatewayUrl();
         List<StreamMover.Sample> candidates = samples.stream()
                 .filter(candidate -> candidate.sending()
-                        && candidate.eventRate() <= StreamCost.MAX_MOVABLE_EVENT_RATE
+                        && !candidate.hasHighRate()
                         && candidate.stream().getSink().isMovable(localUrl))
                 .collect(Collectors.toCollection(ArrayList::new));
         // A random sample also balances what the costs omit, such as memory and the size of the next reconnect storm.

@@ -20,10 +20,21 @@ final class StreamMover {
     /**
      * A stream at the latest tick.
      *
+     * @param late whether it has started, and is half a second behind
      * @param blockedTickCount for how many ticks it has been behind its socket
      */
     record Sample(
-            EventStream stream, long cost, long eventRate, boolean sending, boolean starting, int blockedTickCount) {
+            EventStream stream,
+            long cost,
+            long eventRate,
+            boolean sending,
+            boolean starting,
+            boolean late,
+            int blockedTickCount) {
+        boolean hasHighRate() {
+            return eventRate > StreamCost.MAX_MOVABLE_EVENT_RATE;
+        }
+
         void moveTo(String gatewayUrl, Problem problem) {
             stream.getScheduler().execute(() -> {
                 stream.getSink().suggestGateway(gatewayUrl);
@@ -75,6 +86,7 @@ final class StreamMover {
                         stream.getCost().getEventRate(),
                         stream.isSending(),
                         stream.isStarting(),
+                        stream.isStarted() && stream.getScannedOffset() < lateOffset,
                         stream.getCost()
                                 .sampleSocket(stream.isBehindSocket() && stream.getScannedOffset() < lateOffset)))
                 .toList();

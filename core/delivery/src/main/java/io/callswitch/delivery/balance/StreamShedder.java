@@ -6,6 +6,7 @@ import io.callswitch.protocol.ErrorCode;
 import io.callswitch.protocol.Health;
 import io.callswitch.protocol.Problem;
 import io.callswitch.runtime.Environment;
+import io.callswitch.runtime.Scheduler;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -25,6 +26,9 @@ final class StreamShedder {
     /** A target's report is up to two steps old, so in one step it gains at most this part of its cost, or of this gateway's if that is higher. The saturated gateways share that. */
     private static final double MAX_TARGET_GAIN = 0.25;
 
+    /** By then, the target's report includes the moved stream. */
+    private static final long SEPARATION_INTERVAL_MICROS = 3_500_000;
+
     private static final Problem SHED =
             new Problem(ErrorCode.UNAVAILABLE, "This gateway cannot keep up with its streams. Connect to another one.");
 
@@ -39,6 +43,7 @@ final class StreamShedder {
     /** This gateway's cost before the first step. */
     private long initialCost;
 
+    private long nextSeparationMicros = Long.MIN_VALUE;
     private long shedCount;
 
     StreamShedder(
@@ -65,6 +70,33 @@ final class StreamShedder {
     /** Returns whether it moved any of {@code samples} because their sockets are full. */
     boolean shedForLink(List<StreamMover.Sample> samples) {
         return shedStreams(ShedPlanner.selectForLink(samples), Long.MAX_VALUE);
+    }
+
+    /**
+     * Moves one late stream with a high rate to a gateway that has at least two fewer of those. Such streams share no rendering
+     * once they lag, and together they may need more than a thread or the link.
+     */
+    void separateHighRateStreams(List<StreamMover.Sample> samples) {
+        List<StreamMover.Sample> highRate = samples.stream()
+                .filter(sample -> sample.hasHighRate() && !sample.stream().isClosed())
+                .toList();
+        List<String> targetIds = peerLoads.findTargetCosts(/* distant= */ false).keySet().stream()
+                .filter(nodeId -> peerLoads.getHighRateStreamCount(nodeId) + 2 <= highRate.size())
+                .toList();
+        Scheduler core = environment.scheduler();
+        if (targetIds.isEmpty() || core.getMonotonicMicros() < nextSeparationMicros) {
+            return;
+        }
+        highRate.stream()
+                .filter(sample -> sample.late() && sample.stream().getSink().isMovable(registry.getGatewayUrl()))
+                .findFirst()
+                .ifPresent(sample -> {
+                    nextSeparationMicros = core.getMonotonicMicros() + SEPARATION_INTERVAL_MICROS;
+                    shedCount++;
+                    // Several gateways may choose at once, from the same reports.
+                    sample.shedTo(
+                            peerLoads.findUrl(targetIds.get(core.getRandom().nextInt(targetIds.size()))), SHED);
+                });
     }
 
     /** A degraded gateway refuses streams only half of the time, so that a consumer with no alternative still gets its events. */

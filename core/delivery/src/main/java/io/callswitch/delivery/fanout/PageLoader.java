@@ -93,7 +93,7 @@ final class PageLoader {
         if (offset < limitOffset && !lane.reading && (lane.readsAhead || pages.isEmpty())) {
             Set<String> callIds = group.collectFollowedCalls();
             if (callIds.isEmpty()) {
-                readAhead(group, offset, lane);
+                readAhead(group, offset, limitOffset, lane);
             } else if (pages.isEmpty()) {
                 skipOrRead(group, callIds, lane);
             }
@@ -125,7 +125,7 @@ final class PageLoader {
     }
 
     /** Reads the first missing page after {@code offset}, unless a whole read is loaded before it. */
-    private void readAhead(ReaderGroup group, long offset, Lane lane) {
+    private void readAhead(ReaderGroup group, long offset, long limitOffset, Lane lane) {
         long floorOffset = recentPages.getFloorOffset();
         long afterOffset = offset;
         long byteCount = 0;
@@ -133,7 +133,7 @@ final class PageLoader {
             EventPage page = loadedPages.findPage(afterOffset + 1);
             page = page != null ? page : usedPages.findPage(afterOffset + 1);
             if (page == null) {
-                readPages(group, afterOffset, lane);
+                readPages(group, afterOffset, limitOffset, lane);
                 return;
             }
             afterOffset = page.getLastOffset();
@@ -168,16 +168,17 @@ final class PageLoader {
                 });
     }
 
-    /** A read crosses four threads and starts where the previous one ended, so a long scan needs large ones. */
-    private void readPages(ReaderGroup group, long afterOffset, Lane lane) {
-        int limitBytes = getMaxReadBytes();
+    /**
+     * A read crosses four threads and starts where the previous one ended, so a long scan needs large ones. A lane that changes its group
+     * reads only to {@code limitOffset}, since the pages after it would probably be evicted unused.
+     */
+    private void readPages(ReaderGroup group, long afterOffset, long limitOffset, Lane lane) {
+        long byteCount = lane.readsAhead ? 2L * group.readBytes : (limitOffset - afterOffset) * TYPICAL_EVENT_BYTES;
         readBatches(
                 group,
                 afterOffset,
                 lane,
-                lane.readsAhead
-                        ? Math.clamp(2L * group.readBytes, context.settings().stepBytes(), limitBytes)
-                        : limitBytes);
+                Math.clamp(byteCount, context.settings().stepBytes(), getMaxReadBytes()));
     }
 
     private int getMaxReadBytes() {
