@@ -25,6 +25,27 @@ test("the archive runs the demo outside the checkout", async () => {
   assert.match(output, /PASSED/);
 });
 
+test("a node of the archive starts from its ahead-of-time cache", async (context) => {
+  const launcher = join(installDirectory, "callswitch");
+  const { basePort } = await reservePorts();
+  const clusterDirectory = join(directory, "cached");
+  assert.match(runCommand([launcher, "aot-cache"]), /lib\/node-\d+\.aot/);
+  const hosts = ["--switch-hosts=127.0.0.1", "--gateway-hosts=127.0.0.1"];
+  runCommand([launcher, "init", ...hosts, `--data-dir=${clusterDirectory}`, `--base-port=${basePort}`]);
+  const logFile = join(directory, "classes.log");
+
+  const node = spawn(launcher, ["node", "--config", join(clusterDirectory, "switch-1", "node.yaml")], {
+    env: { ...process.env, CALLSWITCH_JAVA_OPTS: `-XX:AOTMode=on -Xlog:class+load:file=${logFile}` },
+    stdio: "ignore",
+  });
+  context.after(() => node.kill("SIGKILL"));
+
+  await waitUntil(
+    "the node has a class from the cache",
+    () => existsSync(logFile) && readFileSync(logFile, "utf8").includes("NodeServer source: shared objects file"),
+  );
+});
+
 test("every link of the archive's pages has its target in the archive", () => {
   const pages = readdirSync(installDirectory, { recursive: true, encoding: "utf8" }).filter(
     (path) => path.endsWith(".md") && !path.startsWith("node_modules"),

@@ -206,6 +206,11 @@ public final class Controller implements ClusterView {
         local.setWarmingUp(warmingUp);
     }
 
+    /** Returns whether another voter or gateway has recently announced that its warm-up is over. */
+    public boolean hasWarmPeer() {
+        return peers.hasWarmPeer();
+    }
+
     /** Drains the node until its process ends, without storing that in the controller's state. */
     public void startStopping() {
         local.startStopping();

@@ -76,6 +76,10 @@ final class PeerAvailability {
         observations.put(nodeId, new Observation(availability, firstMicros, nowMicros, readyMicros));
     }
 
+    boolean hasWarmPeer() {
+        return observations.values().stream().anyMatch(observation -> !observation.availability.getWarmingUp());
+    }
+
     void forgetPeer(String nodeId) {
         observations.remove(nodeId);
     }

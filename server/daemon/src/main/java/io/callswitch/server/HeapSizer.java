@@ -48,8 +48,10 @@ final class HeapSizer {
     private HeapSizer() {}
 
     /** Does nothing under another collector, or if the operator has set {@code -XX:SoftMaxHeapSize}. */
-    static void start() {
+    static void start(boolean expectsBacklog) {
         var sizer = new HeapSizer();
+        // A restart's replay is traffic already, and would run in consecutive cycles under the low limit.
+        sizer.warmUpCycleCount = expectsBacklog ? WARM_UP_CYCLE_COUNT : 0;
         if (sizer.options.getVMOption("UseZGC").getValue().equals("true")
                 && ManagementFactory.getRuntimeMXBean().getInputArguments().stream()
                         .noneMatch(argument -> argument.startsWith("-XX:SoftMaxHeapSize"))) {

@@ -62,7 +62,7 @@ public final class NodeMain {
         CompletableFuture<Void> heapPrepared = CompletableFuture.runAsync(
                 HeapPages::touchHeap, Thread.ofPlatform().name("heap-pages").daemon()::start);
         NodeServer server = new NodeServer(config, configFiles, ProcessLifecycle::haltAfterFatalError);
-        HeapSizer.start();
+        HeapSizer.start(server.isRestart());
         server.startServing(heapPrepared);
         var currentServer = new AtomicReference<>(server);
         var _ = server.getAcceptedGenesisPlan()

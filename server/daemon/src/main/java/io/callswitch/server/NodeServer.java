@@ -43,6 +43,7 @@ import io.callswitch.transport.disk.FileDisk;
 import io.callswitch.transport.peer.NetworkSettings;
 import io.callswitch.transport.peer.PeerNetwork;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
@@ -50,6 +51,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
@@ -63,6 +65,12 @@ final class NodeServer implements AutoCloseable {
     private static final long HANDOFF_MARGIN_MICROS = 1_000_000;
 
     private static final int WARM_COMMAND_COUNT = 1_000;
+    /** Covers the first connections and one interval of the peers' announcements. */
+    private static final Duration WARM_PEER_TIMEOUT = Duration.ofSeconds(2);
+
+    private static final Duration WARM_PEER_POLL_INTERVAL = Duration.ofMillis(50);
+    /** How long a restarted cluster works off the actions that waited for it. */
+    private static final Duration BACKLOG_DURATION = Duration.ofSeconds(5);
 
     private final NodeConfig config;
     private final NodeCredentials credentials;
@@ -150,14 +158,37 @@ final class NodeServer implements AutoCloseable {
         Thread.ofPlatform().name("warm-up").daemon().start(() -> core.runGuarded(() -> warmUpProcess(heapPrepared)));
     }
 
+    /** Returns whether an earlier process has used the data directory, or the node joins an existing cluster. */
+    boolean isRestart() {
+        return !node.isFirstStartOfCluster();
+    }
+
     private void warmUpProcess(CompletableFuture<Void> heapPrepared) {
-        boolean enabled = config.warmUpNewCluster() || !node.isFirstStartOfCluster();
-        if (enabled && WarmUp.tryWarmUp(config, Path.of(System.getProperty("java.io.tmpdir")))) {
+        if (isRestart() && !core.callAndWait(node::isDiskEmpty) && isWholeClusterStarting()) {
+            LOGGER.info("Skipping the warm-up, because no other node is warm");
+            warm = true;
+            // Until then, nodes that start a little later decide the same, and the backlog has the heap to itself.
+            LockSupport.parkNanos(BACKLOG_DURATION.toNanos());
+        } else if ((isRestart() || config.warmUpNewCluster())
+                && WarmUp.tryWarmUp(config, Path.of(System.getProperty("java.io.tmpdir")))) {
             LOGGER.info("Finished the warm-up");
         }
         heapPrepared.join();
         HeapPages.moveHeapToHugePages();
         setWarm(true);
+    }
+
+    /** Calls then wait for this node, and a warm-up would compete with them for its compilers. */
+    private boolean isWholeClusterStarting() {
+        Controller controller = node.getController();
+        long deadlineNanos = System.nanoTime() + WARM_PEER_TIMEOUT.toNanos();
+        while (!closing && !core.callAndWait(controller::hasWarmPeer)) {
+            if (System.nanoTime() - deadlineNanos >= 0) {
+                return core.callAndWait(controller::isOnline);
+            }
+            LockSupport.parkNanos(WARM_PEER_POLL_INTERVAL.toNanos());
+        }
+        return false;
     }
 
     /** Clients send to a cold node only if they have no other. Its warm-up is then no reason to avoid it. */

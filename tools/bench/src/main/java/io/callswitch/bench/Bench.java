@@ -8,6 +8,7 @@ import io.callswitch.bench.workload.Workload;
 import io.callswitch.bench.workload.Workloads;
 import io.callswitch.checker.Checker;
 import io.callswitch.checker.CheckerSettings;
+import io.callswitch.launcher.AotCache;
 import io.callswitch.launcher.ClusterDirectory;
 import io.callswitch.launcher.ClusterFile;
 import io.callswitch.launcher.LaunchException;
@@ -22,6 +23,7 @@ import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ForkJoinPool;
 import org.jspecify.annotations.Nullable;
 
@@ -93,6 +95,11 @@ public final class Bench {
     private BenchResult runOnNewCluster(BenchOptions.NewCluster target) {
         var selectors = NodeSelectors.fromNodes(target.plan().nodes(), NodePlan::id, NodePlan::roles);
         selectors.checkFaults(options.workload(), faults);
+        if (AotCache.isMissing()
+                && faults.stream().map(Fault::type).anyMatch(Set.of(Fault.Type.KILL, Fault.Type.KILL_SITE)::contains)) {
+            listener.onStatus("Writing the nodes' ahead-of-time cache, as an installation does");
+            AotCache.create();
+        }
         Map<String, String> settings = new LinkedHashMap<>(workload.nodeSettings());
         settings.putAll(target.plan().settings());
         var configuredTarget = new BenchOptions.NewCluster(

@@ -9,6 +9,7 @@ import io.callswitch.cli.application.TailCommand;
 import io.callswitch.cli.application.WebhooksCommand;
 import io.callswitch.cli.cluster.AddNodeCommand;
 import io.callswitch.cli.cluster.AddTrunkCommand;
+import io.callswitch.cli.cluster.AotCacheCommand;
 import io.callswitch.cli.cluster.BackupCommand;
 import io.callswitch.cli.cluster.BootstrapCommand;
 import io.callswitch.cli.cluster.ConfigCommand;
@@ -65,6 +66,7 @@ public final class Main {
             InitCommand.class,
             BootstrapCommand.class,
             NodeCommand.class,
+            AotCacheCommand.class,
             PhonesCommand.class,
             SipCommand.class,
             StatusCommand.class,

@@ -20,7 +20,9 @@ public final class JvmCommands {
     private static final String TOOL_CLASS_PATH = System.getProperty("java.class.path");
 
     /** The {@code callswitch} script sets this property to the server's jar. Maven's tests run before that jar exists. */
-    private static final String NODE_CLASS_PATH = System.getProperty("callswitch.node.class.path", TOOL_CLASS_PATH);
+    static final String SERVER_JAR_PROPERTY = "callswitch.node.class.path";
+
+    private static final String NODE_CLASS_PATH = System.getProperty(SERVER_JAR_PROPERTY, TOOL_CLASS_PATH);
 
     /** The switch nodes divide the calls, and so this heap size, among themselves. */
     private static final int TOTAL_SWITCH_HEAP_MIB = 6144;
@@ -44,7 +46,14 @@ public final class JvmCommands {
 
     /** {@code jvmOptions} come last, so they override the defaults. */
     static List<String> createNodeCommand(List<Path> configFiles, List<String> jvmOptions) {
-        return createCommand(NODE_CLASS_PATH, NodeMain.class, jvmOptions, configFiles);
+        List<String> options = new ArrayList<>(jvmOptions);
+        AotCache.findOption().ifPresent(options::addFirst);
+        return createCommand(NODE_CLASS_PATH, NodeMain.class, options, configFiles);
+    }
+
+    /** Runs {@code mainClass} with a node's class path and options. */
+    static List<String> createServerCommand(Class<?> mainClass, List<String> jvmOptions) {
+        return createCommand(NODE_CLASS_PATH, mainClass, jvmOptions, List.of());
     }
 
     static List<String> createPhonesCommand(List<Path> configFiles) {

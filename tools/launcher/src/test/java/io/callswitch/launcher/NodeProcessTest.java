@@ -38,9 +38,7 @@ class NodeProcessTest {
                         ClusterPlan.createLocal(1, 1, ports.getBasePort()).withShardCount(2), root)
                 .getNode("switch-1");
         process = startProcess("first.log");
-        await().atMost(ApiClient.TIMEOUT)
-                .untilAsserted(
-                        () -> assertThat(root.resolve("first.log")).content().contains("Listening on"));
+        waitForLog("first.log", "Listening on");
     }
 
     @AfterEach
@@ -50,9 +48,17 @@ class NodeProcessTest {
 
     @Test
     void warmsUpAtTheFirstStartOfItsCluster() {
-        await().atMost(ApiClient.TIMEOUT)
-                .untilAsserted(
-                        () -> assertThat(root.resolve("first.log")).content().contains("Finished the warm-up"));
+        waitForLog("first.log", "Finished the warm-up");
+    }
+
+    @Test
+    void skipsTheWarmUpIfItRestartsWithNoWarmPeer() throws IOException {
+        waitForLog("first.log", "Finished the warm-up");
+        process.destroyForcibly().onExit().join();
+
+        startProcess("second.log");
+
+        waitForLog("second.log", "Skipping the warm-up");
     }
 
     @Test
@@ -104,5 +110,10 @@ class NodeProcessTest {
                 .redirectOutput(root.resolve(logName).toFile())
                 .start());
         return processes.getLast();
+    }
+
+    private void waitForLog(String logName, String expectedText) {
+        await().atMost(ApiClient.TIMEOUT)
+                .untilAsserted(() -> assertThat(root.resolve(logName)).content().contains(expectedText));
     }
 }
