@@ -135,6 +135,7 @@ the code and names the tests of its time; [the manual](../README.md#documentatio
 [credential-changes](decisions/credential-changes.md),
 [operator-security](decisions/operator-security.md),
 [redaction](decisions/redaction.md),
+[tenants](decisions/tenants.md),
 [command-tickets](decisions/command-tickets.md),
 [tls](decisions/tls.md),
 [node-jvm](decisions/node-jvm.md),
