@@ -40,6 +40,12 @@ class RetryTest(SdkTest):
         (request_id,) = {request.body["request_id"] for request in node.requests}
         self.assertEqual((len(node.requests), uuid.UUID(request_id).version), (5, 7))
 
+    async def test_names_the_tenant_of_an_operator(self):
+        node, client = await self.connect_node(lambda request: request.send_json(), tenant="acme")
+
+        await client.send_command("c1", HANGUP)
+        self.assertEqual(node.requests[0].headers["callswitch-tenant"], "acme")
+
     async def test_does_not_retry_final_errors(self):
         for status, code, outcome in [
             (409, "call_superseded", "rejected"),
