@@ -92,9 +92,12 @@ class RecoveryTest {
         String seedId = ownerId.equals("switch-3") ? "switch-2" : "switch-3";
         Command enqueue =
                 traffic.createCommand(Command.Type.ENQUEUE).setQueue("sales").build();
-        if (!expectedLive) {
-            isolateNodes(seedId);
-        }
+        // The entry commits with the one follower that is not isolated.
+        String otherId = cluster.switchIds.stream()
+                .filter(id -> !id.equals(ownerId) && !id.equals(seedId))
+                .findFirst()
+                .orElseThrow();
+        isolateNodes(expectedLive ? otherId : seedId);
         Result<CommandResult> outcome = cluster.sendCommand(call.getCallId(), enqueue);
         simulation.runFor(crashDelayMicros);
         simulation.getMachine(seedId).crash();

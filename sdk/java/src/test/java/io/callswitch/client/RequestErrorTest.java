@@ -1,12 +1,13 @@
 package io.callswitch.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import io.callswitch.client.ScriptedNode.Exchange;
 import io.callswitch.client.model.CallswitchException;
 import io.callswitch.client.model.Command;
 import io.callswitch.client.model.Filter;
+import java.net.URLDecoder;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -39,14 +40,12 @@ class RequestErrorTest extends ScriptedCluster {
     }
 
     @Test
-    void refusesAFilterValueThatAGatewayWouldSplit() {
-        Filter filter = Filter.ALL.withQueues("sales,emea");
-        try (var client = configureClient().build()) {
-            assertThatIllegalArgumentException()
-                    .isThrownBy(() -> client.consumeEvents(filter))
-                    .withMessageContaining("sales,emea");
-            assertThatIllegalArgumentException()
-                    .isThrownBy(() -> client.getSnapshot(filter).join());
+    void sendsAFilterValueThatAGatewayWouldSplitAsJson() throws InterruptedException {
+        try (var client = configureClient().gatewayUrls(List.of(first.getUrl())).build()) {
+            var unused = client.getSnapshot(Filter.ALL.withQueues("sales,emea"));
+
+            assertThat(URLDecoder.decode(first.takeRequest().getLine(), StandardCharsets.UTF_8))
+                    .isEqualTo("GET /v1/snapshot?filter={\"queues\":[\"sales,emea\"]}");
         }
     }
 }

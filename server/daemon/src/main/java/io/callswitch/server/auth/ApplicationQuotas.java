@@ -103,7 +103,7 @@ public final class ApplicationQuotas {
     private final class Usage {
         int connectionCount;
         private final TokenBucket requestTokens =
-                new TokenBucket(maxRequestsPerSecond, TimeUnit.SECONDS.toNanos(1) / maxRequestsPerSecond);
+                new TokenBucket(maxRequestsPerSecond, (double) TimeUnit.SECONDS.toNanos(1) / maxRequestsPerSecond);
 
         synchronized boolean tryAcquireRequest() {
             return requestTokens.tryAcquire(nanoClock.getAsLong());
