@@ -93,6 +93,23 @@ class RelayTest extends RelayFixture {
     }
 
     @Test
+    void leafThatIsFarBehindReplacesNoRelay() {
+        // Each relay of the first level looks slow, and its leaves are 0.3 s behind it with no delay of their own.
+        LinkConditions slow = LinkConditions.createDefault().withDelay(300_000, 300_000);
+        LEARNERS.forEach(relayId -> LEARNERS.forEach(leafId -> scenario.network.setConditions(relayId, leafId, slow)));
+        long index = proposeEntries(500);
+        List<String> firstLevelIds = LEARNERS.stream()
+                .filter(nodeId -> getAppliedIndexes(List.of(nodeId)).getFirst() >= index - 2)
+                .toList();
+        assertThat(firstLevelIds).hasSizeGreaterThanOrEqualTo(2);
+
+        for (int step = 0; step < 100; step++) {
+            long lastIndex = proposeEntries(10);
+            assertThat(getAppliedIndexes(firstLevelIds)).allMatch(appliedIndex -> appliedIndex >= lastIndex - 2);
+        }
+    }
+
+    @Test
     void relayBecomesIdleAfterItsLearnerIsRemoved() {
         // The relays never learn that their last entries arrived, or that the learners have left.
         scenario.dropMessages((_, message) -> message.parseBody().hasRelayCancel());

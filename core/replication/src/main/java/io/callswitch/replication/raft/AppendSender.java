@@ -52,6 +52,11 @@ public final class AppendSender {
             return false;
         }
 
+        /** Returns how many appends one read from the disk supplies. A member has one read at a time. */
+        default int getAppendsPerRead() {
+            return 1;
+        }
+
         default void onAppendAdded(Append append) {}
     }
 
@@ -207,11 +212,17 @@ public final class AppendSender {
             return;
         }
         node.incrementCounter(Counter.CATCH_UP_READS);
-        log.getStore().readRecords(firstIndex, node.settings.flow().maxAppendBytes(), entries -> {
-            if (isReachable() && firstIndex == progress.getSentIndex() + 1 && !entries.isEmpty()) {
-                sendEntries(
-                        index -> index - firstIndex < entries.size() ? entries.get((int) (index - firstIndex)) : null,
-                        !node.outbox.isWritable(peer));
+        int readBytes = source.getAppendsPerRead() * node.settings.flow().maxAppendBytes();
+        log.getStore().readRecords(firstIndex, readBytes, entries -> {
+            if (isReachable() && firstIndex == progress.getSentIndex() + 1) {
+                boolean congested = !node.outbox.isWritable(peer);
+                for (int count = congested ? 1 : source.getAppendsPerRead(); count > 0; count--) {
+                    sendEntries(
+                            index -> index - firstIndex < entries.size()
+                                    ? entries.get((int) (index - firstIndex))
+                                    : null,
+                            congested);
+                }
             }
             finish.run();
         });

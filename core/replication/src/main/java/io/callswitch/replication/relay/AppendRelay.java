@@ -14,6 +14,9 @@ import java.util.function.Predicate;
 final class AppendRelay {
     private static final int LEARNER_TIMEOUT_TICKS = 20;
 
+    /** A read takes 10 ms on a busy gateway, in which a fast feed grows by more than one append. */
+    private static final int APPENDS_PER_READ = 4;
+
     private final GroupContext group;
     private final List<Learner> learners = new ArrayList<>();
 
@@ -90,6 +93,11 @@ final class AppendRelay {
         @Override
         public long getSendLimit() {
             return group.getLog().getCommitIndex();
+        }
+
+        @Override
+        public int getAppendsPerRead() {
+            return APPENDS_PER_READ;
         }
 
         @Override

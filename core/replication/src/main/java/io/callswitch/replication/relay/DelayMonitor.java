@@ -13,7 +13,8 @@ import java.util.List;
 final class DelayMonitor {
     static final long CHECK_INTERVAL_MICROS = 20_000;
 
-    private static final int MAX_LAG_CHECKS = 32;
+    /** Members that are all further behind than this cannot be told apart. */
+    private static final int MAX_LAG_CHECKS = 500;
 
     /** A reply is a check old when it is read. */
     private static final int REPLY_AGE_CHECKS = 1;
@@ -99,10 +100,11 @@ final class DelayMonitor {
 
     private int countLagChecks(MemberDelay delay) {
         long confirmedIndex = delay.getMember().getConfirmedCommitIndex();
-        long lagChecks = commitIndexSamples
-                .longStream()
-                .filter(index -> index > confirmedIndex)
-                .count();
+        int lagChecks = 0;
+        while (lagChecks < commitIndexSamples.size()
+                && commitIndexSamples.getLong(commitIndexSamples.size() - 1 - lagChecks) > confirmedIndex) {
+            lagChecks++;
+        }
         long roundTripMicros =
                 getSites().getRoundTripMicros(delay.getMember().getPeer().getNodeId());
         return (int) Math.max(0, lagChecks - roundTripMicros / CHECK_INTERVAL_MICROS);

@@ -18,6 +18,12 @@ final class MemberDelay {
     /** A time constant of 0.5 s, because every other route to a distant voter's site is slower. */
     private static final double DISTANT_VOTER_DECAY_FACTOR = 1 - 1.0 / 25;
 
+    /** A relay that sends slowly is ahead of all its leaves, so one may be behind it by 0.2 s. */
+    private static final int MAX_REPLACEMENT_LAG_CHECKS = 10;
+
+    /** A relay with a longer lag is catching up, and only a member that is ahead of it may replace it. */
+    private static final int MAX_REPLACED_LAG_CHECKS = 25;
+
     private final Replicator member;
     private int lagChecks;
     private int previousLagChecks;
@@ -52,6 +58,13 @@ final class MemberDelay {
 
     void addDelay(int delayChecks) {
         score += Math.clamp(delayChecks, 0, MAX_SCORE_INCREMENT);
+    }
+
+    /** Returns whether the learners of {@code relay} would wait for this member to catch up, if it took over. */
+    boolean isFarBehind(MemberDelay relay) {
+        return member.getConfirmedCommitIndex() < relay.member.getConfirmedCommitIndex()
+                && (lagChecks > relay.lagChecks + MAX_REPLACEMENT_LAG_CHECKS
+                        || relay.lagChecks > MAX_REPLACED_LAG_CHECKS);
     }
 
     /** The comparison is relative, so no member is slow when all are overloaded. */

@@ -177,6 +177,7 @@ final class RelayTree implements Relaying.Router {
     private boolean canReplace(LearnerRoute candidate, LearnerRoute relay) {
         return candidate.getLearner().isReachable()
                 && routes.indexOf(candidate) > routes.indexOf(relay)
+                && !candidate.getDelay().isFarBehind(relay.getDelay())
                 && !isRelay(candidate.getDelay())
                 && isNear(candidate.getDelay(), relay);
     }
