@@ -160,6 +160,17 @@ test("the results and errors of commands quote no redacted field", async (contex
   }
 });
 
+test("a token that redacts reads no default fallback of its tenant", async (context) => {
+  const fallback = { after_ms: 60_000, commands: [{ type: "play", text: CONTENT[3] }] };
+  await admin.sendRequest("PUT", "/v1/tenants/acme", { fallback });
+  for (const [redact] of CASES) {
+    const { client } = await createReader(context, { tenant: "acme", redact });
+    for (const path of ["/v1/tenants", "/v1/tenants/acme"]) {
+      assert.equal(JSON.stringify(await client.sendRequest("GET", path)).includes(CONTENT[3]), redact!.length === 0);
+    }
+  }
+});
+
 test("an expired token's streams, command sockets and tickets end", async (context) => {
   const expires_at = new Date(Date.now() + 4000).toISOString();
   const { client, headers } = await createReader(context, { expires_at });

@@ -3,6 +3,7 @@ package io.callswitch.server.admin;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import io.callswitch.calls.fallback.Fallbacks;
 import io.callswitch.calls.json.FallbackJson;
+import io.callswitch.calls.json.Redaction;
 import io.callswitch.calls.json.RequestObject;
 import io.callswitch.controller.ClusterAdmin;
 import io.callswitch.protocol.ClusterView;
@@ -133,12 +134,15 @@ public record TenantRoutes(Scheduler core, ClusterAdmin admin, ClusterView clust
                         .writeStringProperty("result", "deleted")));
     }
 
-    /** An operator sees every tenant, and any other sender its own. */
+    /** An operator sees every tenant, and any other sender its own. A token that redacts sees no fallback. */
     private NavigableMap<String, TenantRecord> listVisibleTenants(Principal principal) {
         NavigableMap<String, TenantRecord> tenants = new TreeMap<>(cluster.getTenants());
         tenants.putIfAbsent(Tenants.DEFAULT, TenantRecord.getDefaultInstance());
         if (!principal.isOperator()) {
             tenants.keySet().removeIf(id -> !Tenants.canAccess(principal.getTenant(), id));
+        }
+        if (principal.redaction() != Redaction.NONE) {
+            tenants.replaceAll((_, tenant) -> tenant.toBuilder().clearFallback().build());
         }
         return tenants;
     }
