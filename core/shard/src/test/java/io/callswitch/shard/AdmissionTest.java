@@ -126,6 +126,30 @@ class AdmissionTest {
     }
 
     @Test
+    void refusesNewCallsOfOnlyTheApplicationWhoseCommandsKeepWaiting() {
+        List<RequestFlow> floods = IntStream.range(0, TestCluster.SHARD_COUNT)
+                .mapToObj(shard ->
+                        createUpdates("flood", cluster.createCallIn(shard).getCallId(), 1500))
+                .toList();
+        // A loop's baseline starts with its first command.
+        floods.forEach(RequestFlow::sendRequests);
+        runFlows(5, createCalls("flood", 50), createCalls("crm", 200));
+        delayLinks(60_000);
+        runFlows(1, createCalls("crm", 200));
+        runFlows(4, floods.toArray(RequestFlow[]::new));
+
+        RequestFlow ownCalls = createCalls("flood", 50);
+        RequestFlow otherCalls = createCalls("crm", 50);
+        runFlows(
+                1,
+                Stream.concat(floods.stream(), Stream.of(ownCalls, otherCalls)).toArray(RequestFlow[]::new));
+
+        assertThat(ownCalls.results).isEmpty();
+        assertThat(ownCalls.refusals).hasSizeGreaterThan(40);
+        assertThat(otherCalls.refusals).isEmpty();
+    }
+
+    @Test
     void givesEveryCallerItsTurnAmongRetries() {
         TestCluster.SWITCH_IDS.forEach(
                 id -> cluster.getNode(id).setSetting(ClusterSetting.MAX_NEW_CALLS_PER_SECOND, 200));

@@ -117,6 +117,22 @@ class TenantLimitTest {
     }
 
     @Test
+    void keepsMaxCallsPerSecondWhenPausedAllocatorReturns() {
+        setLimits(TenantRecord.newBuilder().setMaxCallsPerSecond(50));
+        RequestFlow flood = createCalls(ACME, 200);
+        runFlows(2, flood);
+        cluster.getMachine("switch-0").pause();
+        runFlows(6, flood);
+        int startCount = flood.results.size();
+
+        cluster.getMachine("switch-0").resume();
+        runFlows(2, flood);
+
+        // The returning allocator starts with a full bucket.
+        assertThat(flood.results.size() - startCount).isBetween(90, 135);
+    }
+
+    @Test
     void delaysNoCallBelowTheLimitsEvenIfOneShardHasAll() {
         setLimits(TenantRecord.newBuilder()
                 .setMaxCalls(5000)

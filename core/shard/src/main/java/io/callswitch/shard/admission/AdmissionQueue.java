@@ -116,6 +116,7 @@ final class AdmissionQueue {
 
     private final class Sender extends Share {
         final WaitingAttempts attempts = policy.createQueue().get();
+        long surgeStartMicros;
 
         @Override
         boolean hasWaiters() {
@@ -144,10 +145,13 @@ final class AdmissionQueue {
 
     /** Returns whether an attempt with the key of {@code request} waits. */
     boolean hasWaiters(ShardRequest request) {
-        Tenant tenant = isEmpty() ? null : tenants.get(getTenant.apply(request));
-        Sender sender =
-                tenant == null ? null : tenant.senders.get(policy.getKey().apply(request));
-        return sender != null && sender.hasWaiters();
+        return findWaitingSender(request) != null;
+    }
+
+    /** Returns for how long the sender of {@code request} has had a surge, or 0 if none of its attempts waits. */
+    long getSurgeAgeMicros(ShardRequest request, long nowMicros) {
+        Sender sender = findWaitingSender(request);
+        return sender == null || nowMicros >= sender.surgeEndMicros ? 0 : nowMicros - sender.surgeStartMicros;
     }
 
     boolean isEmpty() {
@@ -222,6 +226,13 @@ final class AdmissionQueue {
         return nowMicros < endMicros ? floors.surgeFactor() : floors.usualFactor();
     }
 
+    private @Nullable Sender findWaitingSender(ShardRequest request) {
+        Tenant tenant = isEmpty() ? null : tenants.get(getTenant.apply(request));
+        Sender sender =
+                tenant == null ? null : tenant.senders.get(policy.getKey().apply(request));
+        return sender != null && sender.hasWaiters() ? sender : null;
+    }
+
     private Tenant obtainTenant(String id) {
         Tenant tenant = tenants.get(id);
         if (tenant == null) {
@@ -284,6 +295,7 @@ final class AdmissionQueue {
         for (Sender sender : tenant.waitingSenders) {
             if (sender.attempts.checkTimeouts(quotaRefusal, nowMicros)) {
                 hasSurge = true;
+                sender.surgeStartMicros = nowMicros < sender.surgeEndMicros ? sender.surgeStartMicros : nowMicros;
                 sender.surgeEndMicros = nowMicros + policy.surgeMicros();
                 tenant.surgeEndMicros = sender.surgeEndMicros;
             }

@@ -161,6 +161,13 @@ public final class LoopAdmission {
         boolean isCreation = request.hasCommand() && Commands.isCreation(request.getCommand());
         // The retry of a call that exists gets its outcome like any command.
         boolean createsCall = isCreation && !(mayLimitCall(request, nowMicros) && shards.isRepeatedCreation(request));
+        // The floor of new calls must not keep adding to an application's commands that cannot be served.
+        if (createsCall
+                && actions.getSurgeAgeMicros(request, nowMicros) >= FLOOD_MICROS
+                && leases.checkLimits(leases.getTenant(request), createsCall, nowMicros) == null) {
+            callRefusals.refuseAttempt(attempt, nowMicros);
+            return;
+        }
         AdmissionQueue queue = createsCall ? calls : actions;
         queue.submitAttempt(leases.trackAttempt(attempt, createsCall), nowMicros);
         if (!queue.isEmpty()) {
@@ -219,7 +226,7 @@ public final class LoopAdmission {
     }
 
     private boolean mayLimitCall(ShardRequest request, long nowMicros) {
-        return !calls.isEmpty() || calls.hasSurge(nowMicros) || leases.hasLimit(request);
+        return !calls.isEmpty() || calls.hasSurge(nowMicros) || !actions.isEmpty() || leases.hasLimit(request);
     }
 
     private void updateRates(long nowMicros) {
@@ -227,6 +234,11 @@ public final class LoopAdmission {
         double delay = Math.max(ownDelay, node.getRelativeDownstreamDelay());
         // Consumers can delay a gateway, and must never stall a live call.
         double actionDelay = Math.max(ownDelay, node.getRelativeFeedDelay());
+        if (actions.hasSurge(nowMicros)) {
+            // A loop that a step has left with a low baseline must not give up its share to the node's other loops.
+            Baselines total = node.sumBaselines();
+            actions.getLimit().raiseBaselineRate(total.actionRate() * shardCount / Math.max(1, total.shardCount()));
+        }
         actions.updateRate(
                 actions.hasSurge(nowMicros)
                         ? RateLimit.computeFactor(actionDelay / FLOOD_TARGET, MAX_OVERLOAD_FACTOR)

@@ -64,6 +64,10 @@ final class RateLimit {
         return baselineRate;
     }
 
+    void raiseBaselineRate(double minBaselineRate) {
+        baselineRate = Math.max(baselineRate, minBaselineRate);
+    }
+
     /**
      * Follows a gain of {@code shardCount} shards, or a loss if that is negative. Each has the baseline {@code shardRate}, and a credit for the
      * requests that have waited for its new owner: at least {@code minCreditCount}, since a new process has no baseline.

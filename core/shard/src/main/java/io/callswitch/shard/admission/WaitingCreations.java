@@ -54,6 +54,17 @@ final class WaitingCreations implements WaitingAttempts {
             return count;
         }
 
+        void refuseAttempt(Attempt attempt, long nowMicros) {
+            refuseWaiter(createWaiter(attempt, nowMicros), LoopAdmission.CALL_REFUSAL);
+        }
+
+        private Waiter createWaiter(Attempt attempt, long nowMicros) {
+            return new Waiter(
+                    attempt,
+                    nowMicros,
+                    firstArrivalMicros.getOrDefault(attempt.getRequest().getKey(), nowMicros));
+        }
+
         private void refuseWaiter(Waiter waiter, Problem refusal) {
             count++;
             firstArrivalMicros.putAndMoveToLast(waiter.attempt().getRequest().getKey(), waiter.firstArrivalMicros());
@@ -75,10 +86,8 @@ final class WaitingCreations implements WaitingAttempts {
 
     @Override
     public void addAttempt(Attempt attempt, long nowMicros) {
-        long firstArrivalMicros =
-                refusals.firstArrivalMicros.getOrDefault(attempt.getRequest().getKey(), nowMicros);
-        (firstArrivalMicros == nowMicros ? firstAttempts : retries)
-                .add(new Waiter(attempt, nowMicros, firstArrivalMicros));
+        Waiter waiter = refusals.createWaiter(attempt, nowMicros);
+        (waiter.firstArrivalMicros() == nowMicros ? firstAttempts : retries).add(waiter);
     }
 
     @Override

@@ -30,6 +30,9 @@ final class LeaseAllocator {
     /** No lease stops the signals of a shared trunk, so the debt of event bytes needs a bound. */
     private static final double MAX_DEBT_SECONDS = 2;
 
+    /** A node has sent more reports than this to another allocator when it returns to one that was paused. */
+    private static final int MAX_NUMBER_GAP = 4;
+
     private static final long REPORT_LIFETIME_MICROS = 1_000_000;
     /** A shard that has no owner for this long stops no new call. */
     private static final long MAX_SHARD_WAIT_MICROS = 3_000_000;
@@ -41,6 +44,11 @@ final class LeaseAllocator {
         for (TenantUsage usage : report.getTenantsList()) {
             Tenant tenant = tenants.computeIfAbsent(usage.getLimits().getId(), _ -> new Tenant(nowMicros));
             Report previous = tenant.reportsByNodeId.get(nodeId);
+            if (previous != null && report.getNumber() - previous.number() > MAX_NUMBER_GAP) {
+                // Another allocator has had the missing reports, and has charged their use.
+                tenant = new Tenant(nowMicros);
+                tenants.put(usage.getLimits().getId(), tenant);
+            }
             if (previous == null || previous.number() < report.getNumber()) {
                 tenant.reportsByNodeId.put(
                         nodeId, new Report(report.getNumber(), usage.getStartingCallCount(), nowMicros));
