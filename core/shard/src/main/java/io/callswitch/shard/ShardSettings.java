@@ -38,7 +38,7 @@ public record ShardSettings(
                 1_500_000,
                 new Retention(15 * 60_000_000L, 24 * 3_600_000_000L),
                 new Limits(64 << 20, 8192, 32 << 20, 16_000_000, memoryBytes, 64 << 20, 128 << 20),
-                new Overload(15_000, 60));
+                new Overload(12_000, 60));
     }
 
     public ShardSettings withRetention(Retention newRetention) {

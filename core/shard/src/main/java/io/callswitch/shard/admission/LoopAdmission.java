@@ -34,8 +34,7 @@ public final class LoopAdmission {
     private static final long DELAY_LIFETIME_MICROS = 500_000;
 
     // These are multiples of the target delay. A flood gets a little more than new calls, since live calls come first.
-    private static final double FLOOD_TARGET = 1.2;
-    private static final double SURGE_FLOOR_TARGET = 1.5;
+    private static final double SURGE_TARGET = 1.25;
     private static final double FLOOR_TARGET = 3;
     private static final double ACTION_TARGET = 4;
     /** A longer sample would cut no limit further, and would only delay the recovery from a pause. */
@@ -241,7 +240,7 @@ public final class LoopAdmission {
         }
         actions.updateRate(
                 actions.hasSurge(nowMicros)
-                        ? RateLimit.computeFactor(actionDelay / FLOOD_TARGET, MAX_OVERLOAD_FACTOR)
+                        ? RateLimit.computeFactor(actionDelay / SURGE_TARGET, MAX_OVERLOAD_FACTOR)
                         : RateLimit.computeFactor(actionDelay / ACTION_TARGET, MAX_ACTION_FACTOR),
                 ACTION_FLOORS,
                 nowMicros);
@@ -255,8 +254,7 @@ public final class LoopAdmission {
                 RateLimit.computeFactor(delay, calls.hasSurge(nowMicros) ? MAX_OVERLOAD_FACTOR : MAX_CALL_FACTOR),
                 new Floors(
                         FLOOR_FACTOR * RateLimit.computeFactor(lastingDelay / FLOOR_TARGET, /* maxFactor= */ 1),
-                        SURGE_FLOOR_FACTOR
-                                * RateLimit.computeFactor(surgeDelay / SURGE_FLOOR_TARGET, /* maxFactor= */ 1)),
+                        SURGE_FLOOR_FACTOR * RateLimit.computeFactor(surgeDelay / SURGE_TARGET, /* maxFactor= */ 1)),
                 nowMicros);
         double maxCallRate = shards.getMaxCallRate();
         maxCallRateTokens.setRate(maxCallRate / 1e6, 1 + maxCallRate * MAX_CALL_RATE_BURST_SECONDS, nowMicros);
