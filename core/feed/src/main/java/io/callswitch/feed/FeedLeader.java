@@ -141,9 +141,9 @@ final class FeedLeader {
         }
     }
 
-    /** Hands the leadership over while this replica cannot take events, because it copies earlier ones or has no space. */
+    /** Hands the leadership over while this replica copies earlier events or has no space. */
     void transferIfIncomplete() {
-        if ((!store.isComplete() || store.isDiskExhausted()) && log.canPropose()) {
+        if ((!store.isComplete() || store.isBackfilling() || store.isDiskExhausted()) && log.canPropose()) {
             log.getMembers().stream()
                     .filter(member -> member.voter()
                             && member.caughtUp()

@@ -72,7 +72,6 @@ public final class FeedReplica implements Feed {
                 cluster::hasCurrentSettings,
                 replication::isReachable,
                 nodeId -> nodeId.equals(replication.getLeaderId(Groups.FEED)),
-                this::isLearner,
                 this::sendMessage);
         availability = new Availability(environment, settings.leaderlessTimeoutMicros(), listeners);
         var forwarder = new OperationForwarder(
@@ -346,7 +345,7 @@ public final class FeedReplica implements Feed {
             space.onTick(log, !isAvailable());
             resetAvailabilityIfIsolated();
             availability.update(
-                    (store.isBackfilling() ? log.hasAppliedBacklog() : log.isCaughtUp())
+                    (log.isCaughtUp() || (store.hasBackfilled() && log.hasAppliedBacklog()))
                             && !getOffsets().needsBase(log.getTerm())
                             && machine.canAcceptEntries(),
                     store.isComplete() && (!store.lacksOldestEvents() || store.isBackfilling()));
@@ -371,10 +370,6 @@ public final class FeedReplica implements Feed {
 
     private boolean hasCompactForm(Operation operation) {
         return machine.getState().getSubscriptionTable().hasCompactForm(operation);
-    }
-
-    private boolean isLearner() {
-        return machine.isLearner();
     }
 
     private long getAppliedBatchCount() {

@@ -38,9 +38,9 @@ import org.jspecify.annotations.Nullable;
  *       majority of the feed's voters has synced those events.
  *   <li>A replica compacts the feed's log only once its own segments are synced that far ({@link #canCompactThrough}).
  *   <li>A replica that installs a snapshot skips events. It appends no entry and does not campaign ({@link #canAcceptEntries}), and is not
- *       promoted ({@link #isReadyForPromotion}), until it has copied and synced them. So every voter that counts toward a
- *       commit holds all earlier events, and a change of members, which is a commit too, leaves them on the new majority. Only a learner, which counts toward no commit,
- *       appends entries while it still copies the oldest events.
+ *       promoted ({@link #isReadyForPromotion}), until it has copied and synced them, or else the later ones while it backfills the rest.
+ *   <li>The skipped events were committed, so a majority of the voters had them without that replica, and its votes on later entries take
+ *       them from no disk. Only a change of the voters could. Each change therefore needs a majority of the new voters that do not backfill ({@link #hasPartialData}).
  * </ol>
  *
  * <p>The simulation's {@code FeedDurabilityCheck} verifies the result.
@@ -253,16 +253,17 @@ final class FeedStateMachine implements StateMachine {
 
     @Override
     public boolean isReadyForPromotion() {
-        return store.isComplete() && !store.isBackfilling();
+        return store.isComplete();
     }
 
-    boolean isLearner() {
-        return log != null && !log.isVoter();
+    @Override
+    public boolean hasPartialData() {
+        return store.isBackfilling();
     }
 
     @Override
     public boolean canAcceptEntries() {
-        return store.canAcceptEvents() && !store.isDiskExhausted() && (!store.isBackfilling() || isLearner());
+        return store.canAcceptEvents() && !store.isDiskExhausted();
     }
 
     /** A recovery's seed must lead to add the nodes from which it copies its gap. It proposes no event until then. */

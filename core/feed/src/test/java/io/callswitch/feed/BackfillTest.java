@@ -17,7 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A replica with an empty disk serves the latest events before it has copied the oldest ones. */
+/** A replica with an empty disk, or far behind, serves the latest events and votes before it has copied the oldest ones. */
 class BackfillTest {
     private static final String NODE_ID = "gateway-2";
 
@@ -74,18 +74,22 @@ class BackfillTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void votesOnlyOnceItHasEveryEvent(boolean losesPower) {
+    void votesAndServesBeforeItHasEveryEvent(boolean losesPower) {
         cluster.publishRandomActions(500);
-        cluster.simulation.runFor(5_000_000);
-        assertThat(isVoter()).isFalse();
+        cluster.runUntil(() -> isVoter(NODE_ID));
         if (losesPower) {
             cluster.getMachine(NODE_ID).losePower();
-            cluster.nodes.startNodes();
+            cluster.startNodes();
         }
+        cluster.getMachine(cluster.getLeaderId()).crash();
+
+        cluster.publishRandomActions(500);
+        cluster.runUntil(() -> getFeed().isAvailable()
+                && getFeed().getEndOffset() == cluster.script.getEvents().size());
+        assertThat(getFeed().hasAllEvents()).isFalse();
 
         cluster.simulation.getNetwork().removeInterceptor(backfillBlocker);
-        cluster.runUntil(this::isVoter);
-
+        cluster.runUntil(getFeed()::hasAllEvents);
         assertThat(cluster.getMetric(NODE_ID, "feed_missing_events")).isZero();
         cluster.assertRetainedEvents(NODE_ID);
         cluster.getMachine(NODE_ID).losePower();
@@ -108,14 +112,75 @@ class BackfillTest {
     void endsOnceTheAbsentEventsHaveExpired() {
         cluster.setRetention(1_000_000, Long.MAX_VALUE);
 
-        cluster.runUntil(this::isVoter);
+        cluster.runUntil(getFeed()::hasAllEvents);
 
-        assertThat(getFeed().hasAllEvents()).isTrue();
         cluster.assertRetainedEvents(NODE_ID);
     }
 
-    private boolean isVoter() {
-        long storageId = cluster.nodes.getNode(NODE_ID).storage().getStorageId();
+    @Test
+    void noChangeOfVotersLeavesTheOldestEventsOnAMinority() {
+        cluster.runUntil(() -> isVoter(NODE_ID));
+        cluster.getMachine("gateway-3").crash();
+        cluster.getMachine("gateway-3").getDisk().wipe();
+        cluster.nodes.startNodes();
+        cluster.simulation.runFor(10_000_000);
+        assertThat(cluster.getFeed("gateway-3").hasAllEvents()).isTrue();
+        assertThat(isVoter("gateway-3")).isFalse();
+
+        cluster.simulation.getNetwork().removeInterceptor(backfillBlocker);
+
+        cluster.runUntil(() -> isVoter("gateway-3"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void replicaThatReturnsFarBehindServesAtOnceAndKeepsItsOldEvents(boolean losesPower) {
+        long oldEventCount = returnFarBehind();
+        if (losesPower) {
+            cluster.getMachine(NODE_ID).losePower();
+            cluster.startNodes();
+        }
+        assertThat(getFeed().isAvailable()).isTrue();
+        assertThat(getFeed().getBackfillEndOffset()).isGreaterThan(oldEventCount);
+
+        cluster.simulation.getNetwork().removeInterceptor(backfillBlocker);
+        cluster.runUntil(getFeed()::hasAllEvents);
+
+        cluster.assertRetainedEvents(NODE_ID);
+        assertThat(cluster.getMetric(NODE_ID, "feed_copied_events"))
+                .isLessThan(getFeed().getEndOffset() - 0.9 * oldEventCount);
+    }
+
+    @Test
+    void replicaThatReturnsFarBehindIsASourceOfItsOldEvents() {
+        returnFarBehind();
+        cluster.simulation
+                .getNetwork()
+                .addInterceptor(envelope -> !(envelope.message() instanceof FeedMessage message
+                        && message.hasCopyReply()
+                        && !envelope.senderId().equals(NODE_ID)));
+        cluster.getMachine("gateway-4").crash();
+        cluster.getMachine("gateway-4").getDisk().wipe();
+        cluster.nodes.startNodes();
+
+        cluster.runUntil(() -> cluster.getMetric("gateway-4", "feed_copied_events") > 0);
+    }
+
+    /** Returns the number of events that the replica had when it stopped. */
+    private long returnFarBehind() {
+        cluster.simulation.getNetwork().removeInterceptor(backfillBlocker);
+        cluster.runUntil(getFeed()::hasAllEvents);
+        long oldEventCount = getFeed().getEndOffset();
+        cluster.getMachine(NODE_ID).crash();
+        cluster.publishRandomActions(6000);
+        cluster.simulation.runFor(5_000_000);
+        cluster.simulation.getNetwork().addInterceptor(backfillBlocker);
+        cluster.startNodes();
+        return oldEventCount;
+    }
+
+    private boolean isVoter(String nodeId) {
+        long storageId = cluster.nodes.getNode(nodeId).storage().getStorageId();
         return cluster.nodes.getNode(cluster.getLeaderId()).replication().getLog(Groups.FEED).getMembers().stream()
                 .anyMatch(member -> member.voter() && member.storageId() == storageId);
     }

@@ -62,6 +62,14 @@ public interface StateMachine {
     }
 
     /**
+     * Returns whether this replica still copies old data outside the log, although it can vote and lead. A change of the voters
+     * must leave a majority without such replicas.
+     */
+    default boolean hasPartialData() {
+        return false;
+    }
+
+    /**
      * Returns whether a replica that does not lead may append entries and campaign. While false, it still votes and
      * installs snapshots, and the leader resends the entries later.
      */

@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
  * The retained events before a run that began at another replica's latest checkpoint, while they are copied. The store serves the later events meanwhile.
  *
  * <p>The two runs share a directory, and only this object knows where they meet. On the disk they are one run with a gap, whose later segments are
- * detached. So a restart, or anything else that makes the later run recover, needs no other state: the replica then waits for the copy, as after damage.
+ * detached. So a restart, or anything else that makes the later run recover, needs no other state. After a restart, {@link #resume} finds the gap again. Otherwise
+ * the replica waits for the copy, as after damage.
  */
 public final class Backfill {
     private final SegmentDirectory directory;
@@ -32,17 +33,46 @@ public final class Backfill {
         this.settings = settings;
     }
 
-    /** Continues an empty store at {@code checkpoint}, whose sender retains earlier events. Has no effect on any other store. */
+    /** Continues at {@code checkpoint}, whose sender retains earlier events. Has no effect if the store has a later segment, or a backfill. */
     public void startAt(Checkpoint checkpoint) {
         long firstOffset = checkpoint.getFirstOffset();
-        if (run.getLastOffset() == 0 && run.getDetachedOffset() == Long.MAX_VALUE) {
+        if (findEarlierLog() == null
+                && run.getLastOffset() + 1 < firstOffset
+                && run.getDetachedOffset() == Long.MAX_VALUE) {
             checkpoints.installCopy(firstOffset, checkpoint.getLiveCalls());
             run.skipTo(firstOffset, Lineage.restoreLineage(checkpoint));
-            runVersion = run.getVersion();
-            earlierLog = new SegmentLog(directory, checkpoints, settings, /* servesSnapshots= */ false, firstOffset);
-            var _ = earlierLog.getLastOffset();
-            discardIfExpired(run.getFloorOffset());
+            openEarlierLog();
         }
+    }
+
+    /** Continues after the first gap of a recovered store, if a checkpoint of live calls ends that gap. */
+    public void resume() {
+        var _ = run.getActive();
+        long firstOffset = run.getDetachedOffset();
+        if (firstOffset != Long.MAX_VALUE && checkpoints.findFloor(firstOffset) == firstOffset) {
+            run.skipToDetachedSegments();
+            if (run.getFirstOffset() == firstOffset) {
+                openEarlierLog();
+            }
+        }
+    }
+
+    private void openEarlierLog() {
+        runVersion = run.getVersion();
+        earlierLog =
+                new SegmentLog(directory, checkpoints, settings, /* servesSnapshots= */ false, run.getFirstOffset());
+        earlierLog.recordSkip(owner.getSkippedOffset());
+        var _ = earlierLog.getLastOffset();
+        removeThrough(run.getFloorOffset());
+    }
+
+    /** Returns the log from which another replica can copy the events after {@code afterOffset}, or null if they have yet to be backfilled. */
+    public @Nullable SegmentLog findSourceLog(long afterOffset) {
+        SegmentLog log = findEarlierLog();
+        if (log == null || !lacksEventsAfter(afterOffset)) {
+            return owner;
+        }
+        return afterOffset + 1 >= log.getFirstOffset() && afterOffset < log.getLastOffset() ? log : null;
     }
 
     /** Returns the last offset that was copied, or -1 if no backfill is running. */
@@ -102,7 +132,16 @@ public final class Backfill {
         }
     }
 
-    void discardIfExpired(long floorOffset) {
+    /** Expires the earlier events through {@code floorOffset}, so that they leave space for the copied ones. */
+    void removeThrough(long floorOffset) {
+        discardIfExpired(floorOffset);
+        SegmentLog log = findEarlierLog();
+        if (log != null) {
+            log.removeThrough(floorOffset);
+        }
+    }
+
+    private void discardIfExpired(long floorOffset) {
         if (findEarlierLog() != null && floorOffset >= run.getFirstOffset() - 1) {
             closeEarlierLog();
             directory.deleteBefore(run.getFirstOffset(), checkpoints);

@@ -100,7 +100,8 @@ public final class SegmentLog {
                 run.getDeletedOffset(),
                 run.getDamageCount(),
                 planner.findDueOffset() > 0,
-                backfill.findCopiedOffset());
+                backfill.findCopiedOffset(),
+                run.getDetachedOffset() != Long.MAX_VALUE);
     }
 
     private long getRequiredFloorOffset() {
@@ -241,6 +242,13 @@ public final class SegmentLog {
         return run.findSegment(offset).getLastOffset();
     }
 
+    /** Returns the number of sealed segments that begin in ({@code afterOffset}, {@code limitOffset}). */
+    public int countSegments(long afterOffset, long limitOffset) {
+        return run.getSealedSegments()
+                .subMap(afterOffset, false, Math.max(afterOffset, limitOffset), false)
+                .size();
+    }
+
     /** Returns null unless a sealed segment begins at {@code firstOffset}. */
     public @Nullable SegmentChunk readSegmentChunk(long firstOffset, int chunkIndex, int chunkBytes) {
         SealedSegment segment = run.getSealedSegments().get(firstOffset);
@@ -260,7 +268,7 @@ public final class SegmentLog {
 
     /** Expires the events through {@code offset}. A segment is deleted once a checkpoint at or after its end has expired too. */
     public void removeThrough(long offset) {
-        backfill.discardIfExpired(offset);
+        backfill.removeThrough(offset);
         run.setFloorOffset(offset);
         // Without this, the expired events of an idle feed would stay in the active segment indefinitely.
         if (Math.min(offset, getLastOffset()) >= run.getActive().getFirstOffset()) {
@@ -320,6 +328,7 @@ public final class SegmentLog {
     }
 
     private void truncateAfter(long offset) {
+        backfill.cancel();
         checkpoints.deleteFiles(checkpointOffset -> checkpointOffset > offset + 1);
         skippedOffset = Math.min(skippedOffset, offset);
         run.setFloorOffset(Math.min(run.getFloorOffset(), offset));
@@ -376,5 +385,6 @@ public final class SegmentLog {
             long deletedOffset,
             long damageCount,
             boolean checkpointDue,
-            long backfilledOffset) {}
+            long backfilledOffset,
+            boolean hasDetachedSegments) {}
 }

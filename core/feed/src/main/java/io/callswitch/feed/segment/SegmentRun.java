@@ -182,16 +182,26 @@ final class SegmentRun {
         active = recover(Long.MAX_VALUE);
     }
 
-    /** Continues an empty run at {@code firstOffset}. Its empty segment stays on the disk, so a recovery finds the gap. */
+    /** Continues at {@code firstOffset}. The earlier segments stay on the disk, so a recovery finds the gap. */
     void skipTo(long firstOffset, Lineage lineage) {
         getActive().syncAndClose();
         version++;
+        sealedByFirstOffset.clear();
+        sealedBytes = 0;
+        deletedOffset = 0;
         active = ActiveSegment.create(directory, firstOffset, lineage);
+    }
+
+    /** Continues with the detached segments, if the first of them is intact. The earlier segments stay on the disk. */
+    void skipToDetachedSegments() {
+        getActive().syncAndClose();
+        active = recover(detachedOffset, Long.MAX_VALUE);
     }
 
     /** Takes the segments of {@code earlier}, which has reached its limit, the start of this run. */
     void prependRun(SegmentRun earlier) {
         earlier.sealedByFirstOffset.values().forEach(this::addSealed);
+        deletedOffset = earlier.deletedOffset;
     }
 
     /** Loads the run again from the oldest segment of the directory. */
@@ -221,16 +231,20 @@ final class SegmentRun {
         active = recover(Long.MAX_VALUE);
     }
 
+    private ActiveSegment recover(long suspectOffset) {
+        return recover(0, suspectOffset);
+    }
+
     /**
-     * Loads the run from the oldest segment and returns its last segment. A summary is trusted if it reaches the next
+     * Loads the run from the oldest segment at or after {@code minOffset}, and returns its last segment. A summary is trusted if it reaches the next
      * file. Any other segment, and the one at {@code suspectOffset}, is replayed.
      */
-    private ActiveSegment recover(long suspectOffset) {
+    private ActiveSegment recover(long minOffset, long suspectOffset) {
         version++;
         sealedByFirstOffset.clear();
         sealedBytes = 0;
         List<Long> firstOffsets = directory.listSegments().stream()
-                .filter(offset -> offset < limitOffset)
+                .filter(offset -> offset >= minOffset && offset < limitOffset)
                 .toList();
         deletedOffset = !firstOffsets.isEmpty() && directory.wasDeletedBefore(firstOffsets.getFirst())
                 ? firstOffsets.getFirst() - 1
@@ -244,7 +258,7 @@ final class SegmentRun {
                 try {
                     replayed = ActiveSegment.recover(directory, firstOffset, this::recordDamage);
                 } catch (CorruptSegmentException damage) {
-                    discardSegment(damage, index == 0);
+                    discardSegment(damage, index == 0 && minOffset == 0);
                     return recover(Long.MAX_VALUE);
                 }
                 if (replayed.getLastOffset() + 1 < detachedOffset) {

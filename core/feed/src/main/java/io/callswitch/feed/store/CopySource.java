@@ -2,6 +2,7 @@ package io.callswitch.feed.store;
 
 import com.google.protobuf.ByteString;
 import io.callswitch.feed.EventBatch;
+import io.callswitch.feed.FeedSettings;
 import io.callswitch.feed.proto.CopyReply;
 import io.callswitch.feed.proto.CopyRequest;
 import io.callswitch.feed.segment.SegmentLog;
@@ -10,24 +11,34 @@ import io.callswitch.feed.segment.SegmentLog;
 final class CopySource {
     private static final int BLOCKS_PER_CHUNK = 32;
 
+    /** Copying a checkpoint of live calls costs as much as several segments, so a backfill must defer this part of the distance between two. */
+    private static final int CHECKPOINT_DISTANCE_TO_DEFERRED_RATIO = 4;
+
     private final int chunkBytes;
+    private final int minDeferredSegmentCount;
 
     /** The encoded checkpoint of the segment that begins at {@code checkpointOffset}, while it is being sent. */
     private ByteString checkpoint = ByteString.EMPTY;
 
     private long checkpointOffset;
 
-    CopySource(int blockBytes) {
-        chunkBytes = BLOCKS_PER_CHUNK * blockBytes;
+    CopySource(FeedSettings settings) {
+        chunkBytes = BLOCKS_PER_CHUNK * settings.blockBytes();
+        minDeferredSegmentCount = settings.segmentsPerCheckpoint() / CHECKPOINT_DISTANCE_TO_DEFERRED_RATIO;
     }
 
-    CopyReply createReply(SegmentLog log, CopyRequest request) {
+    CopyReply createReply(SegmentLog ownLog, CopyRequest request) {
         var reply = CopyReply.newBuilder().setRequestId(request.getRequestId());
-        if (log.getBackfill().lacksEventsAfter(request.getAfterOffset())) {
+        SegmentLog log = ownLog.getBackfill().findSourceLog(request.getAfterOffset());
+        if (log == null) {
             // The first checkpoint would tell the requester that the absent events have expired.
             return reply.build();
         }
         long startOffset = log.getPlanner().findLatestCheckpoint(request.getMaxCheckpointOffset());
+        if (request.getAfterOffset() > 0
+                && log.countSegments(request.getAfterOffset(), startOffset) < minDeferredSegmentCount) {
+            startOffset = log.getFirstOffset();
+        }
         if (request.getAfterOffset() + 1 < startOffset) {
             reply.setCheckpointChunk(readCheckpointChunk(log, startOffset, request.getCheckpointPosition()));
         } else if (request.getAfterOffset() < log.getLastOffset()) {

@@ -33,7 +33,7 @@ public final class EventCopier {
     private final BooleanSupplier knowsAllPeers;
     private final Predicate<String> isReachable;
     private final Predicate<String> isLeader;
-    private final BooleanSupplier isLearner;
+
     private final CopyWindow window;
 
     /** The peers whose latest reply says that they miss the event after {@code gapOffset} too. */
@@ -55,7 +55,7 @@ public final class EventCopier {
     private long abandonedGapCount;
     private long backfillCount;
 
-    /** Creates the copier. {@code peerIds} returns the other nodes that may hold events: all of them if {@code knowsAllPeers}. Only while {@code isLearner} may a backfill start. */
+    /** Creates the copier. {@code peerIds} returns the other nodes that may hold events: all of them if {@code knowsAllPeers}.  */
     public EventCopier(
             Environment environment,
             EventStore store,
@@ -63,7 +63,6 @@ public final class EventCopier {
             BooleanSupplier knowsAllPeers,
             Predicate<String> isReachable,
             Predicate<String> isLeader,
-            BooleanSupplier isLearner,
             BiConsumer<String, FeedMessage> sendMessage) {
         scheduler = environment.scheduler();
         this.store = store;
@@ -71,7 +70,7 @@ public final class EventCopier {
         this.knowsAllPeers = knowsAllPeers;
         this.isReachable = isReachable;
         this.isLeader = isLeader;
-        this.isLearner = isLearner;
+
         window = new CopyWindow(scheduler, isReachable, sendMessage, this::changeSource);
         firstSourceNumber = scheduler.getRandom().nextInt();
         var metrics = environment.metrics();
@@ -82,7 +81,7 @@ public final class EventCopier {
                 "Checkpoints copied from another replica's store.",
                 () -> copiedCheckpointCount);
         metrics.registerCounter(
-                "feed_backfills", "Times that an empty replica began at a recent checkpoint.", () -> backfillCount);
+                "feed_backfills", "Times that a replica began at a recent checkpoint.", () -> backfillCount);
         metrics.registerCounter(
                 "feed_abandoned_gaps", "Ranges of events that were lost on every replica.", () -> abandonedGapCount);
     }
@@ -208,10 +207,7 @@ public final class EventCopier {
         if (gapOffset != rejectedSegmentGapOffset) {
             request.setChunkIndex(0);
         }
-        // A store that has refused to start a backfill, or has had one, would refuse the next too.
-        if (backfillCount == 0 && isLearner.getAsBoolean()) {
-            request.setMaxCheckpointOffset(store.getMaxStartOffset());
-        }
+        request.setMaxCheckpointOffset(store.getMaxStartOffset());
         window.startTransfer(sourceId, request);
     }
 

@@ -61,8 +61,9 @@ public final class EventStore {
     private final SegmentLog segments;
     private final CopySource copySource;
 
-    private SegmentLog.Status status = new SegmentLog.Status(0, 0, 0, 0, 0, 0, 0, 0, 0, false, -1);
+    private SegmentLog.Status status = new SegmentLog.Status(0, 0, 0, 0, 0, 0, 0, 0, 0, false, -1, false);
     private boolean opened;
+    private boolean backfilled;
     private long endOffset;
     private long floorOffset;
 
@@ -92,7 +93,7 @@ public final class EventStore {
         scheduler = environment.scheduler();
         worker = scheduler.createWorker("event-store");
         segments = new SegmentLog(environment.disk(), settings, servesSnapshots);
-        copySource = new CopySource(settings.blockBytes());
+        copySource = new CopySource(settings);
         liveCalls = new LiveCallsReader(environment, this, servesSnapshots);
         readers = new BlockReaders(scheduler, this, settings);
         var metrics = environment.metrics();
@@ -111,7 +112,7 @@ public final class EventStore {
 
     /** Recovers the segments on the worker. */
     public void open() {
-        writeEvents();
+        update(log -> log.getBackfill().resume(), () -> {});
     }
 
     /** Returns whether the store holds every applied event, and has synced those that the log does not hold. */
@@ -143,6 +144,11 @@ public final class EventStore {
         return status.backfilledOffset() >= 0;
     }
 
+    /** Returns whether this process has had a backfill. Its replica's promotion may wait for that of another. */
+    public boolean hasBackfilled() {
+        return backfilled;
+    }
+
     /** Returns the last offset that a running backfill has to copy, or 0. */
     public long getBackfillEndOffset() {
         return isBackfilling() ? status.lastOffset() - status.eventCount() : 0;
@@ -150,7 +156,7 @@ public final class EventStore {
 
     /** Returns the last offset that this replica has expired or lacks, whether or not that floor is committed. */
     public long getLocalFloorOffset() {
-        return Math.max(floorOffset, status.requiredFloorOffset());
+        return isBackfilling() ? floorOffset : Math.max(floorOffset, status.requiredFloorOffset());
     }
 
     /** Starts to copy the oldest events if they are absent although the leader retains all after {@code leaderFloorOffset}. */
@@ -334,9 +340,12 @@ public final class EventStore {
         if (!opened
                 || queuedTaskCount >= MAX_QUEUED_TASKS
                 // The first checkpoint would tell the requester that the absent events have expired.
-                || (lacksOldestEvents() && request.getAfterOffset() < status.requiredFloorOffset())) {
+                || (lacksOldestEvents()
+                        && !isBackfilling()
+                        && request.getAfterOffset() < status.requiredFloorOffset())) {
             callback.accept(emptyReply);
-        } else if (hasGap() && contiguousOffset == request.getAfterOffset()) {
+        } else if ((hasGap() && contiguousOffset == request.getAfterOffset())
+                || status.backfilledOffset() == request.getAfterOffset()) {
             callback.accept(emptyReply.toBuilder().setMissing(true).build());
         } else {
             submitTask(
@@ -372,9 +381,9 @@ public final class EventStore {
         return hasGap() || (opened && isBackfilling());
     }
 
-    /** Returns the highest offset at which an empty store can begin, or 0 if it is not empty. */
+    /** Returns the highest offset at which a backfill can start, or 0 if the store has segments after its gap, or has a backfill. */
     long getMaxStartOffset() {
-        return contiguousOffset == 0 ? endOffset + 1 : 0;
+        return isBackfilling() || status.hasDetachedSegments() ? 0 : endOffset + 1;
     }
 
     /** Expires the events of the first gap, and all earlier ones. */
@@ -439,6 +448,7 @@ public final class EventStore {
             queuedTaskCount--;
             opened = queuedDiscardCount == 0;
             status = outcome.status();
+            backfilled |= isBackfilling();
             cache.evictBatches(status.lastOffset(), settings.cacheBytes() / CACHE_TO_WRITTEN_RATIO);
             updateContiguousOffset();
             callback.accept(outcome.result());

@@ -12,6 +12,7 @@ public final class AppendReply extends MessageView {
     private static final int REJECTED_FLAG = 1;
     private static final int LAGGING_FLAG = 2;
     private static final int REFUSING_FLAG = 4;
+    private static final int PARTIAL_FLAG = 8;
 
     AppendReply() {}
 
@@ -80,6 +81,16 @@ public final class AppendReply extends MessageView {
 
     public AppendReply markRefusing() {
         addFlag(REFUSING_FLAG);
+        return this;
+    }
+
+    /** Returns whether the follower is lagging only because it lacks old data outside the log. Release 0.3.0 ignores this flag. */
+    public boolean isPartial() {
+        return hasFlag(PARTIAL_FLAG);
+    }
+
+    public AppendReply markPartial() {
+        addFlag(PARTIAL_FLAG);
         return this;
     }
 }

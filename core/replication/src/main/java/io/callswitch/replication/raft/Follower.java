@@ -331,6 +331,9 @@ final class Follower implements Role {
         if (isRefusingEntries()) {
             reply.markRefusing();
         }
+        if (ready && stateMachine.hasPartialData()) {
+            return reply.markLagging().markPartial();
+        }
         return ready ? reply : reply.markLagging();
     }
 }

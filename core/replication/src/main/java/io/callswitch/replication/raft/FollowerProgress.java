@@ -24,6 +24,7 @@ public final class FollowerProgress {
     private long confirmedReadSequence;
     private boolean replied;
     private boolean lagging = true;
+    private boolean partial;
     private boolean refusing;
 
     /** Assumes that the receiver holds the log through {@code sentIndex}. If it does not, it rejects the first append. */
@@ -67,6 +68,11 @@ public final class FollowerProgress {
     /** Returns true unless the receiver has reported, on its current connection, that its state machine has caught up. */
     boolean isLagging() {
         return lagging;
+    }
+
+    /** Returns whether the receiver is lagging only because it lacks old data outside the log. */
+    boolean isPartial() {
+        return partial;
     }
 
     /** Returns whether the latest reply says that the receiver drops entries. Probes continue, and show when that ends. */
@@ -113,6 +119,7 @@ public final class FollowerProgress {
     /** Discards the appends that were in flight on the previous connection. */
     void onReconnected() {
         lagging = true;
+        partial = false;
         rewindTo(sentIndex);
     }
 
@@ -134,6 +141,7 @@ public final class FollowerProgress {
         long index = reply.getIndex();
         replied = true;
         lagging = reply.isLagging();
+        partial = reply.isPartial();
         confirmedCommitIndex = reply.getCommitIndex();
         matchIndex = Math.max(matchIndex, index);
         sentIndex = Math.max(sentIndex, index);

@@ -140,13 +140,23 @@ final class Leader implements Role {
 
     /** Returns whether a member is reachable, has a warm state machine and holds what was committed a tick ago. */
     boolean isMemberCaughtUp(GroupMember member) {
+        return isMemberCaughtUp(member, /* allowsPartialData= */ false);
+    }
+
+    /** Like {@link #isMemberCaughtUp}, but the member may still copy old data outside the log. */
+    boolean canMemberVote(GroupMember member) {
+        return isMemberCaughtUp(member, /* allowsPartialData= */ true);
+    }
+
+    private boolean isMemberCaughtUp(GroupMember member, boolean allowsPartialData) {
         if (node.isLocal(member)) {
-            return established;
+            return established && (allowsPartialData || !group.getStateMachine().hasPartialData());
         }
         Replicator replicator = replicators.findReplicator(member.getStorageId());
         return replicator != null
                 && replicator.hasCaughtUpWith(
-                        Math.max(replicator.isRelayed() ? relayedCommitIndex : recentCommitIndex, firstIndex));
+                        Math.max(replicator.isRelayed() ? relayedCommitIndex : recentCommitIndex, firstIndex),
+                        allowsPartialData);
     }
 
     /** Returns the last index that is committed as soon as any one other voter has synced it, or 0. */

@@ -91,7 +91,12 @@ final class MembershipChanger {
             proposeMembers(members);
             return;
         }
-        switch (new MembershipPlanner(members, node.nodeId, node::getReachableStorageId, leader::isMemberCaughtUp)
+        switch (new MembershipPlanner(
+                        members,
+                        node.nodeId,
+                        node::getReachableStorageId,
+                        leader::isMemberCaughtUp,
+                        leader::canMemberVote)
                 .planStep()) {
             case Change change -> proposeMembers(change.members());
             case Transfer step -> step.candidateIds().forEach(transfer::start);

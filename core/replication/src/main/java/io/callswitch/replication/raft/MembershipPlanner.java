@@ -13,10 +13,15 @@ import org.jspecify.annotations.Nullable;
  * Chooses the next step from a group's members toward its desired members. A step changes at most one voter.
  *
  * @param reachableStorageIds gives the storage id under which a node is reachable, or 0
- * @param caughtUp tells whether a member is reachable and near the end of the log
+ * @param caughtUp tells whether a member is reachable, is near the end of the log, and has all data outside it
+ * @param canVote tells the same, except for that data
  */
 record MembershipPlanner(
-        Members members, String leaderId, ToLongFunction<String> reachableStorageIds, Predicate<GroupMember> caughtUp) {
+        Members members,
+        String leaderId,
+        ToLongFunction<String> reachableStorageIds,
+        Predicate<GroupMember> caughtUp,
+        Predicate<GroupMember> canVote) {
     sealed interface Step {}
 
     record Change(Members members) implements Step {}
@@ -75,7 +80,7 @@ record MembershipPlanner(
     }
 
     private @Nullable Step planPromotion(GroupMember learner) {
-        if (!caughtUp.test(learner)) {
+        if (!canVote.test(learner)) {
             return null;
         }
         for (GroupMember voter : members.getVoters()) {

@@ -79,10 +79,10 @@ public final class Replicator implements AppendSender.Source {
         return appends.isReachable();
     }
 
-    boolean hasCaughtUpWith(long index) {
+    boolean hasCaughtUpWith(long index, boolean allowsPartialData) {
         return isReachable()
                 && !appends.hasNewSession()
-                && !progress.isLagging()
+                && (!progress.isLagging() || (allowsPartialData && progress.isPartial()))
                 && getMatchIndex() >= Math.max(index, creationIndex);
     }
 
