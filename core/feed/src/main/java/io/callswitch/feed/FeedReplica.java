@@ -185,10 +185,11 @@ public final class FeedReplica implements Feed {
     public void readEvents(long afterOffset, int maxBytes, Consumer<Result<EventBatch>> callback) {
         OffsetMap offsets = getOffsets();
         if (admitRead(afterOffset, callback)) {
-            store.readEvents(
-                    offsets.toStored(afterOffset),
-                    maxBytes,
-                    result -> callback.accept(result.map(offsets::toPublicBatch)));
+            store.getQueries()
+                    .readEvents(
+                            offsets.toStored(afterOffset),
+                            maxBytes,
+                            result -> callback.accept(result.map(offsets::toPublicBatch)));
         }
     }
 
@@ -196,11 +197,12 @@ public final class FeedReplica implements Feed {
     public void readBatches(long afterOffset, int maxBytes, Consumer<Result<List<EventBatch>>> callback) {
         OffsetMap offsets = getOffsets();
         if (admitRead(afterOffset, callback)) {
-            store.readBatches(
-                    offsets.toStored(afterOffset),
-                    maxBytes,
-                    result -> callback.accept(result.map(batches ->
-                            batches.stream().map(offsets::toPublicBatch).toList())));
+            store.getQueries()
+                    .readBatches(
+                            offsets.toStored(afterOffset),
+                            maxBytes,
+                            result -> callback.accept(result.map(batches ->
+                                    batches.stream().map(offsets::toPublicBatch).toList())));
         }
     }
 
@@ -208,8 +210,11 @@ public final class FeedReplica implements Feed {
     public void findUnrelatedOffset(Set<String> callIds, long afterOffset, Consumer<Result<Long>> callback) {
         OffsetMap offsets = getOffsets();
         if (admitRead(afterOffset, callback)) {
-            store.findUnrelatedOffset(
-                    callIds, offsets.toStored(afterOffset), result -> callback.accept(result.map(offsets::toPublic)));
+            store.getQueries()
+                    .findUnrelatedOffset(
+                            callIds,
+                            offsets.toStored(afterOffset),
+                            result -> callback.accept(result.map(offsets::toPublic)));
         }
     }
 
@@ -226,7 +231,7 @@ public final class FeedReplica implements Feed {
         if (availability.admitRequest(callback)) {
             OffsetMap offsets = getOffsets();
             String heldTenant = machine.getState().getSequencer().findTenantOfHeldCall(callId);
-            store.readJournal(callId, afterSequence, maxEvents, result -> {
+            store.getQueries().readJournal(callId, afterSequence, maxEvents, result -> {
                 if (heldTenant != null
                         && result instanceof Result.Failure<JournalPage>(var problem)
                         && problem.code() == ErrorCode.CALL_NOT_FOUND) {
@@ -242,7 +247,7 @@ public final class FeedReplica implements Feed {
     @Override
     public void readDescendants(Filter filter, long afterOffset, Consumer<Result<Descendants>> callback) {
         if (availability.admitRequest(callback)) {
-            store.readDescendants(filter, getOffsets().toStored(afterOffset), callback);
+            store.getQueries().readDescendants(filter, getOffsets().toStored(afterOffset), callback);
         }
     }
 
@@ -250,7 +255,7 @@ public final class FeedReplica implements Feed {
     public void readLiveCalls(Filter filter, Consumer<Result<LiveCallsSnapshot>> callback) {
         if (availability.admitRequest(callback)) {
             OffsetMap offsets = getOffsets();
-            store.readLiveCalls(filter, result -> callback.accept(result.map(offsets::toPublicSnapshot)));
+            store.getQueries().readLiveCalls(filter, result -> callback.accept(result.map(offsets::toPublicSnapshot)));
         }
     }
 
@@ -263,7 +268,7 @@ public final class FeedReplica implements Feed {
     public void readAllLiveCallsOnce(Consumer<Result<LiveCallsSnapshot>> callback) {
         if (availability.admitRequest(callback)) {
             OffsetMap offsets = getOffsets();
-            store.readAllLiveCallsOnce(result -> callback.accept(result.map(offsets::toPublicSnapshot)));
+            store.getQueries().readAllLiveCallsOnce(result -> callback.accept(result.map(offsets::toPublicSnapshot)));
         }
     }
 
@@ -272,11 +277,12 @@ public final class FeedReplica implements Feed {
         readExpiredTime(result -> {
             switch (result) {
                 case Result.Success<ExpiredTime>(var time) ->
-                    store.readLineage(
-                            getOffsets().toStored(getFloorOffset()),
-                            read -> callback.accept(read.map(lineage -> lineage.toBuilder()
-                                    .setMaxTimeMicros(time.complete() ? time.maxMicros() : 0)
-                                    .build())));
+                    store.getQueries()
+                            .readLineage(
+                                    getOffsets().toStored(getFloorOffset()),
+                                    read -> callback.accept(read.map(lineage -> lineage.toBuilder()
+                                            .setMaxTimeMicros(time.complete() ? time.maxMicros() : 0)
+                                            .build())));
                 case Result.Failure<ExpiredTime>(var problem) -> callback.accept(new Result.Failure<>(problem));
             }
         });
@@ -285,7 +291,7 @@ public final class FeedReplica implements Feed {
     /** Reads the highest time of the events that have expired by now. */
     public void readExpiredTime(Consumer<Result<ExpiredTime>> callback) {
         if (availability.admitRequest(callback)) {
-            store.scanExpiredTimes(getOffsets().toStored(getFloorOffset()), result -> {
+            store.getQueries().scanExpiredTimes(getOffsets().toStored(getFloorOffset()), result -> {
                 if (result instanceof Result.Success<Optional<ExpiredTime>>(var time) && time.isEmpty()) {
                     readExpiredTime(callback);
                 } else {

@@ -267,15 +267,16 @@ final class ForwardedSubscriptions implements Subscriptions {
             Predicate<ByteString> eventFilter,
             Consumer<Result<LongList>> callback) {
         OffsetMap offsetMap = state.get().getOffsets();
-        store.findOffsets(
-                new OffsetSearch(
-                        tenant,
-                        sequences,
-                        offsetMap.toStored(afterOffset),
-                        eventFilter,
-                        2 * settings.maxAckedOffsets()),
-                result -> callback.accept(result.map(
-                        offsets -> LongArrayList.toList(offsets.longStream().map(offsetMap::toPublic)))));
+        store.getQueries()
+                .findOffsets(
+                        new OffsetSearch(
+                                tenant,
+                                sequences,
+                                offsetMap.toStored(afterOffset),
+                                eventFilter,
+                                2 * settings.maxAckedOffsets()),
+                        result -> callback.accept(result.map(offsets ->
+                                LongArrayList.toList(offsets.longStream().map(offsetMap::toPublic)))));
     }
 
     /** Evaluates {@code read} once this replica has applied an entry that was proposed after this call. */

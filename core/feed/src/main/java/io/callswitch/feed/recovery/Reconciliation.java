@@ -148,7 +148,7 @@ public final class Reconciliation {
 
     private void sendLiveCalls(boolean eventsLost) {
         reading = true;
-        store.readAllLiveCallsOnce(result -> {
+        store.getQueries().readAllLiveCallsOnce(result -> {
             reading = false;
             if (result instanceof Result.Success<LiveCallsSnapshot>(LiveCallsSnapshot snapshot)) {
                 Map<Integer, List<LiveCall>> callsByShard = snapshot.calls().stream()

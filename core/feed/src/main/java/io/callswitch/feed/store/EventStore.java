@@ -1,19 +1,11 @@
 package io.callswitch.feed.store;
 
-import io.callswitch.feed.Descendants;
 import io.callswitch.feed.EventBatch;
-import io.callswitch.feed.ExpiredTime;
 import io.callswitch.feed.FeedSettings;
-import io.callswitch.feed.JournalPage;
-import io.callswitch.feed.LiveCallsSnapshot;
 import io.callswitch.feed.proto.CopyReply;
 import io.callswitch.feed.proto.CopyRequest;
 import io.callswitch.feed.proto.FeedGeneration;
-import io.callswitch.feed.proto.Filter;
-import io.callswitch.feed.proto.SegmentLineage;
-import io.callswitch.feed.segment.CallEventSearch;
 import io.callswitch.feed.segment.CorruptSegmentException;
-import io.callswitch.feed.segment.OffsetSearch;
 import io.callswitch.feed.segment.SegmentLog;
 import io.callswitch.protocol.ErrorCode;
 import io.callswitch.protocol.Problem;
@@ -23,10 +15,7 @@ import io.callswitch.runtime.DiskBudget;
 import io.callswitch.runtime.Environment;
 import io.callswitch.runtime.Scheduler;
 import io.callswitch.runtime.Worker;
-import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.List;
-import java.util.Optional;
-import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
@@ -55,7 +44,7 @@ public final class EventStore {
     private final Runnable statusListener;
     private final EventCache cache = new EventCache();
     private final LiveCallsReader liveCalls;
-    private final BlockReaders readers;
+    private final EventQueries queries;
 
     // Only tasks on the worker use these two.
     private final SegmentLog segments;
@@ -95,7 +84,7 @@ public final class EventStore {
         segments = new SegmentLog(environment.disk(), settings, servesSnapshots);
         copySource = new CopySource(settings);
         liveCalls = new LiveCallsReader(environment, this, servesSnapshots);
-        readers = new BlockReaders(scheduler, this, settings);
+        queries = new EventQueries(this, cache, liveCalls, new BlockReaders(scheduler, this, settings));
         var metrics = environment.metrics();
         metrics.registerGauge("feed_stored_bytes", "The size of the segments.", () -> status.storedBytes());
         metrics.registerGauge("feed_max_stored_bytes", "The size cap on the segments.", () -> status.maxStoredBytes());
@@ -265,72 +254,8 @@ public final class EventStore {
         }
     }
 
-    public void readEvents(long afterOffset, int maxBytes, Consumer<Result<EventBatch>> callback) {
-        // After a restart the segments can be ahead of the applied log.
-        long lastOffset = endOffset;
-        if (!tryReadFromMemory(afterOffset, maxBytes, callback)) {
-            read(log -> log.readEvents(afterOffset, lastOffset, maxBytes), callback);
-        }
-    }
-
-    public void readBatches(long afterOffset, int maxBytes, Consumer<Result<List<EventBatch>>> callback) {
-        if (!tryReadFromMemory(afterOffset, maxBytes, result -> callback.accept(result.map(List::of)))) {
-            readers.readBlocks(afterOffset, endOffset, maxBytes, callback);
-        }
-    }
-
-    private boolean tryReadFromMemory(long afterOffset, int maxBytes, Consumer<Result<EventBatch>> callback) {
-        if (afterOffset < floorOffset) {
-            callback.accept(new Result.Failure<>(SegmentLog.describeExpiry(afterOffset, floorOffset)));
-            return true;
-        }
-        EventBatch cached = cache.readEvents(afterOffset, maxBytes);
-        if (afterOffset < endOffset && cached.getEvents().isEmpty()) {
-            return false;
-        }
-        callback.accept(Result.of(cached));
-        return true;
-    }
-
-    public void findUnrelatedOffset(Set<String> callIds, long afterOffset, Consumer<Result<Long>> callback) {
-        long lastOffset = endOffset;
-        read(log -> Math.min(lastOffset, new CallEventSearch(log, afterOffset).findUnrelatedOffset(callIds)), callback);
-    }
-
-    public void readJournal(String callId, long afterSequence, int maxEvents, Consumer<Result<JournalPage>> callback) {
-        long afterOffset = floorOffset;
-        read(log -> new CallEventSearch(log, afterOffset).readJournal(callId, afterSequence, maxEvents), callback);
-    }
-
-    /** Runs the steps of {@code search}, each behind the tasks that are queued by then. */
-    public void findOffsets(OffsetSearch search, Consumer<Result<LongList>> callback) {
-        read(search::runStep, result -> {
-            if (result instanceof Result.Success<Optional<LongList>>(var offsets) && offsets.isEmpty()) {
-                findOffsets(search, callback);
-            } else {
-                callback.accept(result.map(Optional::orElseThrow));
-            }
-        });
-    }
-
-    public void readDescendants(Filter filter, long afterOffset, Consumer<Result<Descendants>> callback) {
-        read(log -> log.findDescendants(filter, afterOffset), callback);
-    }
-
-    public void scanExpiredTimes(long lastOffset, Consumer<Result<Optional<ExpiredTime>>> callback) {
-        read(log -> log.scanExpiredTimes(lastOffset), callback);
-    }
-
-    public void readLineage(long afterOffset, Consumer<Result<SegmentLineage>> callback) {
-        read(log -> log.readLineage(afterOffset), callback);
-    }
-
-    public void readLiveCalls(Filter filter, Consumer<Result<LiveCallsSnapshot>> callback) {
-        liveCalls.readLiveCalls(filter, /* keepsFollowing= */ true, callback);
-    }
-
-    public void readAllLiveCallsOnce(Consumer<Result<LiveCallsSnapshot>> callback) {
-        liveCalls.readLiveCalls(Filter.getDefaultInstance(), /* keepsFollowing= */ false, callback);
+    public EventQueries getQueries() {
+        return queries;
     }
 
     /** Answers another replica's request. An incomplete store serves the events before its first gap. */
@@ -357,6 +282,14 @@ public final class EventStore {
 
     public boolean hasGap() {
         return opened && contiguousOffset < endOffset;
+    }
+
+    long getEndOffset() {
+        return endOffset;
+    }
+
+    long getFloorOffset() {
+        return floorOffset;
     }
 
     boolean isCheckpointDue() {

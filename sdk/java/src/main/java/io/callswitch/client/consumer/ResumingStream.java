@@ -11,9 +11,6 @@ import io.callswitch.client.transport.Requests;
 import io.callswitch.client.transport.WebSocketConnection;
 import io.netty.channel.EventLoop;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -38,10 +35,10 @@ final class ResumingStream implements MessageConnection.Listener {
     private final EndpointGroup gateways;
     private final ConsumerOptions options;
     private final Sink sink;
-    private final List<Event> borrowedEvents = new ArrayList<>();
+    private final StreamReceiver receiver;
 
     private final StreamRequests streamRequests;
-    private final UnmatchedRange unmatchedRange = new UnmatchedRange();
+
     private final ReconnectPolicy policy;
     private final Assignment assignment;
     private final ConsumerListener listener;
@@ -65,8 +62,6 @@ final class ResumingStream implements MessageConnection.Listener {
     private boolean readSinceIdleCheck;
     private int idleCheckCount;
     private long consumerEpoch;
-    private long connectionOffset;
-    private long receivedOffset;
 
     /** The stream's owner. */
     interface Sink {
@@ -117,8 +112,8 @@ final class ResumingStream implements MessageConnection.Listener {
         this.assignment = assignment;
         this.listener = listener;
         this.sink = sink;
-        this.receivedOffset = options.afterOffset();
-        validatingOffset = options.subscriptionName() != null && receivedOffset != EventConsumer.UNKNOWN_OFFSET;
+        receiver = new StreamReceiver(options, listener, sink);
+        validatingOffset = options.subscriptionName() != null && options.afterOffset() != EventConsumer.UNKNOWN_OFFSET;
         if (assignment.hasConnected().get()) {
             policy.recordReady();
         }
@@ -129,9 +124,8 @@ final class ResumingStream implements MessageConnection.Listener {
         gateway = selected;
         attemptCount++;
         attemptStartNanos = System.nanoTime();
-        // Resuming after the received events lets the gateway translate or refuse their offsets after a recovery.
-        connectionOffset = resumesAtCursor ? EventConsumer.UNKNOWN_OFFSET : receivedOffset;
-        connection = streamRequests.createConnection(selected, connectionOffset, resumesAtCursor, consumerEpoch, this);
+        long afterOffset = receiver.startConnection(resumesAtCursor);
+        connection = streamRequests.createConnection(selected, afterOffset, resumesAtCursor, consumerEpoch, this);
         connection.connect(loop);
         // A gateway sends nothing while it scans from a stored offset to the cursor.
         long timeoutMillis = policy.getReadyTimeoutMillis()
@@ -151,7 +145,7 @@ final class ResumingStream implements MessageConnection.Listener {
             connection = null;
         }
         closeConnection();
-        receivedOffset = offset;
+        receiver.setReceivedOffset(offset);
         validatingOffset = true;
         resumesAtCursor = false;
         gateway = null;
@@ -242,12 +236,12 @@ final class ResumingStream implements MessageConnection.Listener {
     }
 
     UnmatchedRange getUnmatchedRange() {
-        return unmatchedRange;
+        return receiver.getUnmatchedRange();
     }
 
     /** Returns the offset through which every matching event was received. */
     long getReceivedOffset() {
-        return receivedOffset;
+        return receiver.getReceivedOffset();
     }
 
     @Override
@@ -256,36 +250,20 @@ final class ResumingStream implements MessageConnection.Listener {
             handleControlMessage(Json.MAPPER.readTree(bytes, start, end - start));
             return;
         }
-        Event event = createEvent(bytes, start, end);
+        Event event = receiver.createEvent(bytes, start, end);
+        long connectionOffset = receiver.getConnectionOffset();
         if (event.getOffset() <= connectionOffset) {
             failPermanently(
                     "protocol_error",
                     "Gateway " + gateway + " sent offset " + event.getOffset() + " after offset " + connectionOffset);
-            return;
-        }
-        connectionOffset = event.getOffset();
-        if (connectionOffset > receivedOffset) {
-            // If the sink throws, the next connection must not skip the event.
-            sink.onEvent(event);
-            receivedOffset = connectionOffset;
+        } else if (receiver.addEvent(event)) {
             policy.recordDelivery();
         }
     }
 
     @Override
     public void releaseMessages() {
-        if (borrowedEvents.isEmpty()) {
-            return;
-        }
-        try {
-            sink.onReadComplete();
-        } finally {
-            long handledOffset = sink.getHandledOffset();
-            for (Event event : borrowedEvents) {
-                event.endLoan(/* keepJson= */ event.getOffset() > handledOffset);
-            }
-            borrowedEvents.clear();
-        }
+        receiver.releaseEvents();
     }
 
     @Override
@@ -324,28 +302,12 @@ final class ResumingStream implements MessageConnection.Listener {
         listener.onDisconnected(failure);
     }
 
-    private Event createEvent(byte[] bytes, int start, int end) {
-        if (!options.handlesInPlace()) {
-            return Event.fromJson(Arrays.copyOfRange(bytes, start, end));
-        }
-        Event event = Event.borrowJson(bytes, start, end);
-        borrowedEvents.add(event);
-        return event;
-    }
-
     private void handleControlMessage(JsonNode message) {
         switch (message.path("type").asString("")) {
             case "ready" -> handleReady(message);
             case "heartbeat" -> {
                 policy.recordDelivery();
-                long scannedOffset = message.path("scanned_offset").asLong(0);
-                unmatchedRange.addHeartbeat(
-                        scannedOffset, message.path("unmatched_event_count").asLong(0));
-                skipThrough(scannedOffset);
-                sink.onReadComplete();
-                if (sink.getHandledOffset() == receivedOffset && connectionOffset == receivedOffset) {
-                    listener.onCaughtUp(scannedOffset);
-                }
+                receiver.handleHeartbeat(message);
             }
             case "standby" -> {
                 recordReady();
@@ -353,15 +315,8 @@ final class ResumingStream implements MessageConnection.Listener {
                 scheduleIdleCheck();
                 sink.onStandby();
             }
-            case "ack_request" -> {
-                long throughOffset = message.path("through_offset").asLong();
-                skipThrough(throughOffset);
-                sink.onAckRequested(throughOffset, readCallIds(message));
-            }
-            case "barriers" ->
-                sink.onBarriers(
-                        new HashSet<>(readCallIds(message)),
-                        message.path("complete_offset").asLong());
+            case "ack_request" -> receiver.handleAckRequest(message);
+            case "barriers" -> receiver.handleBarriers(message);
             case "release_request" -> sink.onReleaseRequested();
             case "acked" -> sink.onAcknowledged(message.path("acked_offset").asLong());
             case "superseded" ->
@@ -376,15 +331,6 @@ final class ResumingStream implements MessageConnection.Listener {
         }
     }
 
-    private static List<String> readCallIds(JsonNode message) {
-        return message.path("call_ids").valueStream().map(JsonNode::asString).toList();
-    }
-
-    private void skipThrough(long offset) {
-        connectionOffset = Math.max(connectionOffset, offset);
-        receivedOffset = Math.max(receivedOffset, connectionOffset);
-    }
-
     private void handleReady(JsonNode message) {
         ready = true;
         validatingOffset = false;
@@ -396,7 +342,7 @@ final class ResumingStream implements MessageConnection.Listener {
                 .equals(message.path("gateway_url").asString("")));
         consumerEpoch = message.path("consumer_epoch").asLong(0);
         long afterOffset = message.path("after_offset").asLong();
-        skipThrough(afterOffset);
+        receiver.skipThrough(afterOffset);
         Objects.requireNonNull(connection).setReading(reading);
         scheduleIdleCheck();
         listener.onConnected(Objects.requireNonNull(gateway).getUrl(), consumerEpoch, afterOffset);
