@@ -140,6 +140,7 @@ the code and names the tests of its time; [the manual](../README.md#documentatio
 [tls](decisions/tls.md),
 [node-jvm](decisions/node-jvm.md),
 [node-jvm-data-path](decisions/node-jvm-data-path.md),
+[heap-growth](decisions/heap-growth.md),
 [systemd](decisions/systemd.md),
 [containers](decisions/containers.md),
 [console](decisions/console.md)

@@ -28,3 +28,9 @@ No interval reaches both: a round itself has to become cheaper.
 On 24 separate switch nodes with syncs of about 1.1 ms, one run each, rounds of 3 ms had a median of 28.7 ms on 13.9 cores, and a fixed 6 ms had 29.2 on 12.2. The core threads were in a sync 42-48% of the time,
 which the load does not count. So a node now takes 6 ms while its mean sync is over 0.9 ms, until that falls below 0.66. Counting the sync as load was rejected by reasoning: on one machine, `shift-change` would then be
 near the 85% at which the interval doubles.
+
+## 6 ms from 19 nodes on
+
+On 24 switch nodes a round of 3 ms has three events, and costs each node a sync and about seven messages. A profile at that load found nothing else to remove: sockets and waits are 21% of the `core` thread,
+the sync 11%, and no Java method has 1%. Each action costs several times as much as at a high rate, because its code and data have left the caches. So the limit for 3 ms fell from 36 nodes to 18.
+Its own gain is that of the two runs above, 13.9 to 12.2 cores. [Separate machines](separate-machines.md) has the later runs.

@@ -34,3 +34,8 @@ again.
 - Sixteen spares are up to 128 MiB, but only on a node that has written that much. Segments start at 256 KiB and double.
 - Recovery searches the spares for headers. It took 230-390 ms with 16, against 140-180 ms with 4.
 - A recycled file is full of well-formed old batches, so a header's checksum includes its segment number and offset.
+
+## No zeros ahead of large batches
+
+At 200,000 events/s, each switch node's log grows by about 80 MB/s until its snapshots free the first segments, and the zeros doubled that on a disk that six nodes shared. They save a fixed 0.2-0.3 ms of a sync,
+which matters little to a batch of 2 MB. So after a segment whose batches averaged 256 KiB, a new spare gets only that many zeros, and grows. This follows from counting bytes; **its gain was not measured**.
