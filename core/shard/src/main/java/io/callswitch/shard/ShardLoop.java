@@ -115,7 +115,8 @@ final class ShardLoop {
                         cluster,
                         this::dispatchProgress,
                         request -> runOnOwner(request.getShard(), owner -> owner.handleReconciliation(request))),
-                budget);
+                budget,
+                leases);
 
         cluster.addChangeListener(this::updateServing);
         cluster.addLeaderListener(groupId -> owners.values().forEach(owner -> owner.handleLeaderChange(groupId)));

@@ -8,8 +8,11 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 import io.callswitch.protocol.ClusterSetting;
 import io.callswitch.protocol.ErrorCode;
 import io.callswitch.protocol.Tenants;
+import io.callswitch.protocol.Trunks;
+import io.callswitch.protocol.proto.Attribute;
 import io.callswitch.protocol.proto.Command;
 import io.callswitch.protocol.proto.CommandResult;
+import io.callswitch.protocol.proto.Signal;
 import io.callswitch.protocol.proto.TenantRecord;
 import io.callswitch.shard.routing.ShardRequest;
 import io.callswitch.testkit.LinkConditions;
@@ -69,6 +72,70 @@ class TenantLimitTest {
 
         createCall(cluster.createOriginate()).awaitValue();
         assertThat(createCall(cluster.createOriginate()).awaitError()).isEqualTo(ErrorCode.OVERLOADED);
+    }
+
+    @Test
+    void refusesSplitsOnlyPastTheToleranceOfMaxCalls() {
+        setLimits(TenantRecord.newBuilder().setMaxCalls(1));
+        CommandResult call = createCall(cluster.createOriginate()).awaitValue();
+        answerLeg(call);
+        String callId = call.getCallId();
+        List<ErrorCode> errors = new ArrayList<>();
+        for (int count = 0; count < 3; count++) {
+            Command.Builder dial =
+                    cluster.createCommand(Command.Type.DIAL).setTo("200").setTrunk(Trunks.MANUAL);
+            CommandResult dialed = cluster.sendCommandAs(ACME, callId, dial).awaitValue();
+            answerLeg(dialed);
+            Response<CommandResult> split = cluster.sendCommandAs(
+                    ACME, callId, cluster.createCommand(Command.Type.PARK).setLegId(dialed.getLegId()));
+            errors.add(split.awaitError());
+            callId = errors.getLast() == null ? split.awaitValue().getSuccessors(1) : callId;
+        }
+
+        assertThat(errors).containsExactly(null, null, ErrorCode.OVERLOADED);
+    }
+
+    @Test
+    void keepsMemoryForOthersHoweverManyApplicationsOneTenantHas() {
+        setLimits(TenantRecord.newBuilder());
+        TestCluster.SWITCH_IDS.forEach(
+                id -> cluster.getNode(id).setSetting(ClusterSetting.MAX_LIVE_CALL_MEMORY, 2 << 20));
+        Attribute large = Attribute.newBuilder()
+                .setKey("note")
+                .setValueJson('"' + "x".repeat(20_000) + '"')
+                .build();
+        int refusalCount = 0;
+        for (int index = 0; index < 200; index++) {
+            Response<CommandResult> response = cluster.sendCommandAs(
+                    ACME + index, "", cluster.createOriginate().addAttributes(large));
+            refusalCount += response.awaitError() == ErrorCode.OVERLOADED ? 1 : 0;
+            cluster.runFor(SECOND / 5);
+        }
+
+        assertThat(refusalCount).isBetween(100, 170);
+        for (int count = 0; count < 20; count++) {
+            cluster.sendCommandAs(OTHER, "", cluster.createOriginate()).awaitValue();
+        }
+    }
+
+    @Test
+    void keepsMaxEventBytesBelowTheSizeOfOneEvent() {
+        setLimits(TenantRecord.newBuilder().setMaxEventBytesPerSecond(10_000));
+        String callId = createCall(cluster.createOriginate()).awaitValue().getCallId();
+        var updates = new RequestFlow(
+                cluster,
+                ACME,
+                callId,
+                1,
+                () -> cluster.createUpdate()
+                        .addAttributes(
+                                Attribute.newBuilder().setKey("note").setValueJson('"' + "x".repeat(30_000) + '"')));
+        runFlows(10, updates);
+        long startBytes = countEventBytes();
+
+        runFlows(60, updates);
+
+        assertThat(countEventBytes() - startBytes).isCloseTo(600_000L, withinPercentage(10));
     }
 
     @ParameterizedTest
@@ -240,6 +307,13 @@ class TenantLimitTest {
 
     private Response<CommandResult> createCall(Command.Builder creation) {
         return cluster.sendCommandAs(ACME, "", creation);
+    }
+
+    private void answerLeg(CommandResult result) {
+        cluster.getNode(TestCluster.GATEWAY)
+                .requests
+                .sendSignal(ACME, TestCluster.createSignal(result, 1, Signal.Type.ANSWER), _ -> {});
+        cluster.runFor(SECOND / 2);
     }
 
     private void hangUp(CommandResult call) {

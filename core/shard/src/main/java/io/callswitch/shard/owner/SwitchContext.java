@@ -9,6 +9,7 @@ import io.callswitch.shard.ShardSettings;
 import io.callswitch.shard.owner.budget.NodeBudget;
 import io.callswitch.shard.owner.join.JoinChannel;
 import io.callswitch.shard.publication.FeedChannel;
+import io.callswitch.shard.tenant.LoopLeases;
 import io.callswitch.shard.trunk.TrunkEndpoint;
 
 /** What all shard owners of one loop share. */
@@ -27,7 +28,8 @@ public record SwitchContext(
         JoinChannel joins,
         TrunkEndpoint trunks,
         FeedChannel feed,
-        NodeBudget budget) {
+        NodeBudget budget,
+        LoopLeases leases) {
 
     /** Returns whether this node may propose call entries and answer reads. */
     public boolean isServing() {

@@ -10,6 +10,7 @@ final class PendingRequest {
     final Consumer<Reply> callback;
     final long startMicros;
     final int applicationKey;
+    final int budgetKey;
     final int sizeBytes;
     ShardRequest request;
 
@@ -25,6 +26,7 @@ final class PendingRequest {
     PendingRequest(long number, int applicationKey, ShardRequest request, Consumer<Reply> callback, long startMicros) {
         this.number = number;
         this.applicationKey = applicationKey;
+        this.budgetKey = RequestIds.selectBudgetKey(request.getTenant(), applicationKey);
         this.request = request;
         this.callback = callback;
         this.startMicros = startMicros;

@@ -1,5 +1,6 @@
 package io.callswitch.shard.routing;
 
+import io.callswitch.protocol.Tenants;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.HexFormat;
 
@@ -41,6 +42,16 @@ public final class RequestIds {
     /** Returns a hash that is never 0, and whose two low bits are clear for the flags of {@code DroppedIds}. */
     public static int computeApplicationKey(String application) {
         return ((int) hashName(application) << 3) | 0b100;
+    }
+
+    /**
+     * Returns the key under which memory is budgeted. A named tenant has one for all of its applications, so that it cannot take a share with
+     * each. It is no application's key, since no application has an empty name.
+     */
+    public static int selectBudgetKey(String tenant, int applicationKey) {
+        return tenant.equals(Tenants.DEFAULT) || tenant.equals(Tenants.ALL)
+                ? applicationKey
+                : computeApplicationKey(Tenants.qualifyApplication(tenant, ""));
     }
 
     /** Stored data has these hashes, so the function must not change. */

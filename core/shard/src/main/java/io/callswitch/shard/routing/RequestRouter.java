@@ -34,7 +34,7 @@ public final class RequestRouter {
     private final Backpressure backpressure = new Backpressure();
     private final Int2ObjectMap<Route> routes = new Int2ObjectLinkedOpenHashMap<>();
 
-    /** By application key, which is 0 for the signals that trunks send on their own connections. */
+    /** By budget key, which is 0 for the signals that trunks send on their own connections. */
     private final SharedBudget<Integer> pendingBytes = new SharedBudget<>();
     /** Random, so that a late reply to an earlier process of this node matches no request of this one. */
     private final long firstRequestNumber;
@@ -95,28 +95,28 @@ public final class RequestRouter {
     /** Passes the final reply to {@code callback}: a failure, or the body that belongs to the request's action. */
     public void submitRequest(int applicationKey, ShardRequest request, Consumer<Reply> callback) {
         long number = firstRequestNumber + requestCount++;
-        Problem failure = checkRequest(applicationKey, request);
+        var pending = new PendingRequest(number, applicationKey, request, callback, scheduler.getMonotonicMicros());
+        Problem failure = checkRequest(pending.budgetKey, request);
         if (failure != null) {
             callback.accept(new Reply.Failed(failure));
             return;
         }
-        var pending = new PendingRequest(number, applicationKey, request, callback, scheduler.getMonotonicMicros());
-        pendingBytes.addBytes(applicationKey, pending.sizeBytes);
+        pendingBytes.addBytes(pending.budgetKey, pending.sizeBytes);
         routeRequest(pending);
         scheduleTick();
     }
 
-    private @Nullable Problem checkRequest(int applicationKey, ShardRequest request) {
+    private @Nullable Problem checkRequest(int budgetKey, ShardRequest request) {
         if (cluster.getShardCount() == 0) {
             return new Problem(ErrorCode.CALL_OFFLINE, "Node " + localNodeId + " has not joined the cluster yet.");
         }
         if (request.getShard() < 0 || request.getShard() >= cluster.getShardCount()) {
             return Failures.createNotFound(request.getTargetId());
         }
-        if (!pendingBytes.hasCapacity(applicationKey, settings.limits().pendingRequestBytes())) {
+        if (!pendingBytes.hasCapacity(budgetKey, settings.limits().pendingRequestBytes())) {
             return new Problem(
                     ErrorCode.OVERLOADED,
-                    "Node " + localNodeId + " has " + pendingBytes.getUsedBytes(applicationKey)
+                    "Node " + localNodeId + " has " + pendingBytes.getUsedBytes(budgetKey)
                             + " bytes of unanswered requests of this sender, which is its limit.");
         }
         return null;
@@ -243,7 +243,7 @@ public final class RequestRouter {
 
     private void completeRequest(Route route, PendingRequest pending, Reply reply) {
         route.requests.remove(pending.number);
-        pendingBytes.addBytes(pending.applicationKey, -pending.sizeBytes);
+        pendingBytes.addBytes(pending.budgetKey, -pending.sizeBytes);
 
         pending.callback.accept(reply);
     }

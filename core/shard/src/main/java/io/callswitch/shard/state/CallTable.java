@@ -7,6 +7,7 @@ import io.callswitch.protocol.Tenants;
 import io.callswitch.protocol.wire.WireReader;
 import io.callswitch.shard.proto.ShardSnapshot;
 import io.callswitch.shard.proto.StoredConference;
+import io.callswitch.shard.routing.RequestIds;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -128,10 +129,11 @@ public final class CallTable {
     /** Applies {@code change} to an active call. {@code applicationKey} is 0 unless a command caused it. */
     void changeCall(CallRecord call, WireChange change, long clockMicros, int applicationKey) {
         int previousBytes = call.getSizeBytes();
+        int tenantKey = 0;
         if (change.replacesState()) {
             countActiveCall(call, -1);
             call.applyChange(change, clockMicros);
-            countActiveCall(call, 1);
+            tenantKey = RequestIds.selectBudgetKey(countActiveCall(call, 1), /* applicationKey= */ 0);
         } else {
             call.applyChange(change, clockMicros);
         }
@@ -143,6 +145,8 @@ public final class CallTable {
         memoryUsage.addBytes(previousKey, CallRecord.ACTIVE_STATE_COPY_COUNT * addedBytes);
         liveCallUsage.addBytes(previousKey, addedBytes);
         call.attributeBytes(applicationKey, addedBytes);
+        // No application outweighs this, so a named tenant's call stays charged to that tenant.
+        call.attributeBytes(tenantKey, Integer.MAX_VALUE);
         if (call.getApplicationKey() != previousKey) {
             memoryUsage.moveBytes(previousKey, call.getApplicationKey(), call.estimateMemoryBytes());
             liveCallUsage.moveBytes(previousKey, call.getApplicationKey(), call.getSizeBytes());
@@ -308,13 +312,14 @@ public final class CallTable {
         }
     }
 
-    /** A call has no state until its first change, and no patch changes its tenant. */
-    private void countActiveCall(CallRecord call, int sign) {
+    /** Returns the tenant. A call has no state until its first change, and no patch changes its tenant. */
+    private String countActiveCall(CallRecord call, int sign) {
         String tenant =
                 call.isActive() && call.getSizeBytes() > 0 ? call.wrapState().getTenant() : Tenants.DEFAULT;
         if (!tenant.isEmpty()) {
             activeCountsByTenant.merge(tenant, sign, (count, added) -> count + added == 0 ? null : count + added);
         }
+        return tenant;
     }
 
     private void countConference(Conference conference, long sign) {

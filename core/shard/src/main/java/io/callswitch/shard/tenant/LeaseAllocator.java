@@ -30,6 +30,11 @@ final class LeaseAllocator {
     /** No lease stops the signals of a shared trunk, so the debt of event bytes needs a bound. */
     private static final double MAX_DEBT_SECONDS = 2;
 
+    /** A few of the largest events are charged in full, however low the limit is. */
+    private static final double MIN_DEBT_BYTES = 256 << 10;
+    /** A tenant at max_calls can still transfer its callers, which adds a call each time. */
+    private static final double SPLIT_TOLERANCE = 0.1;
+
     /** A node has sent more reports than this to another allocator when it returns to one that was paused. */
     private static final int MAX_NUMBER_GAP = 4;
 
@@ -106,7 +111,9 @@ final class LeaseAllocator {
                         nodeId, usage.getCalls(), (double) (limits.getMaxCalls() - shardCallCount - startingCount));
                 boolean knowsCalls =
                         callCountsByShard.size() >= shardCount || nowMicros - startMicros >= MAX_SHARD_WAIT_MICROS;
-                grant.setCallCeiling(knowsCalls ? ceiling : usage.getCalls().getCeiling());
+                grant.setCallCeiling(knowsCalls ? ceiling : usage.getCalls().getCeiling())
+                        .setRefusesSplits(shardCallCount
+                                > limits.getMaxCalls() + Math.ceil(limits.getMaxCalls() * SPLIT_TOLERANCE));
             }
             if (limits.hasMaxCallsPerSecond()) {
                 double headroom =
@@ -137,7 +144,8 @@ final class LeaseAllocator {
             long usedCount = previous == null
                     ? 0
                     : Math.max(0, usage.getTotal() - previous.usage().getTotal());
-            double maxCount = Math.max(0, tokens.countTokens(nowMicros) + ratePerSecond * MAX_DEBT_SECONDS);
+            double maxCount = Math.max(
+                    0, tokens.countTokens(nowMicros) + Math.max(MIN_DEBT_BYTES, ratePerSecond * MAX_DEBT_SECONDS));
             tokens.takeTokens(Math.min((double) usedCount, maxCount), nowMicros);
             return tokens.countTokens(nowMicros);
         }

@@ -80,6 +80,12 @@ public final class LoopLeases {
         return refusal;
     }
 
+    /** Returns the refusal of a split, which adds a call, or null. */
+    public @Nullable Problem checkSplit(ShardRequest request) {
+        TenantLeases leases = node.findLeases(request.getTenant());
+        return leases == null ? null : leases.checkSplit();
+    }
+
     public void countEventBytes(String tenant, int bytes) {
         TenantLeases leases = node.findLeases(tenant);
         if (leases != null) {

@@ -79,6 +79,10 @@ final class TenantLeases {
         return grant.getReservesEventBytes() || lacksBytes(nowMicros) ? limits.byteRefusal() : null;
     }
 
+    synchronized @Nullable Problem checkSplit() {
+        return limits.values().hasMaxCalls() && grant.getRefusesSplits() ? limits.callRefusal() : null;
+    }
+
     /** Returns the limit that a command or signal must wait for, or null. */
     synchronized @Nullable Problem checkAction(long nowMicros) {
         return lacksBytes(nowMicros) && reservedBytes.countTokens(nowMicros) <= 0 ? limits.byteRefusal() : null;

@@ -1,5 +1,6 @@
 package io.callswitch.shard.owner.budget;
 
+import io.callswitch.calls.Commands;
 import io.callswitch.calls.WireCall;
 import io.callswitch.protocol.ErrorCode;
 import io.callswitch.protocol.InstanceKey;
@@ -9,6 +10,7 @@ import io.callswitch.shard.owner.OwnerCounters;
 import io.callswitch.shard.owner.SwitchContext;
 import io.callswitch.shard.proto.BudgetStatus;
 import io.callswitch.shard.proto.BudgetStatus.Level;
+import io.callswitch.shard.routing.RequestIds;
 import io.callswitch.shard.routing.ShardRequest;
 import io.callswitch.shard.state.AddressOutcomes;
 import io.callswitch.shard.state.CallRecord;
@@ -77,7 +79,8 @@ public final class Quotas {
                         + " bytes of stored outcomes.");
             }
         }
-        return checkRequest(request, Level.REFUSES_COMMANDS);
+        Problem refusal = Commands.isSplit(request.getCommand()) ? node.leases().checkSplit(request) : null;
+        return refusal != null ? refusal : checkRequest(request, Level.REFUSES_COMMANDS);
     }
 
     /** An address with overdue outcomes accepts the command whose entry expires them. */
@@ -114,7 +117,12 @@ public final class Quotas {
             return createRefusal("Trunk " + trunk + " is not connected, and node " + node.nodeId()
                     + " already waits for " + TrunkEndpoint.MAX_UNKNOWN_TRUNK_COUNT + " other trunks or instances.");
         }
-        return checkBudgets(request.getApplicationKey(), refusingLevel);
+        // A conference's outcomes are charged to an application even in a named tenant.
+        Problem refusal = checkBudgets(request.getApplicationKey(), refusingLevel);
+        int budgetKey = RequestIds.selectBudgetKey(request.getTenant(), request.getApplicationKey());
+        return refusal != null || budgetKey == request.getApplicationKey()
+                ? refusal
+                : checkBudgets(budgetKey, refusingLevel);
     }
 
     private @Nullable Problem checkBudgets(int applicationKey, Level refusingLevel) {
@@ -147,8 +155,9 @@ public final class Quotas {
         }
         Level memoryLevel = status.getMemoryByApplicationOrDefault(applicationKey, status.getMemory());
         return applicationKey != NO_APPLICATION && reachesLevel(memoryLevel, refusingLevel)
-                ? createRefusal("This application's calls and request ids are at their share of the memory budget of"
-                        + " node " + status.getNodeId() + ", or of max_live_call_memory.")
+                ? createRefusal(
+                        "The calls and request ids of this application or its tenant are at their share of the memory budget of"
+                                + " node " + status.getNodeId() + ", or of max_live_call_memory.")
                 : null;
     }
 
