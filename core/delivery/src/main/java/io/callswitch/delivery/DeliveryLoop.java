@@ -60,8 +60,14 @@ public final class DeliveryLoop {
         context.limits().addStartingStreams(application, 1);
         context.metrics().openStreams.increment();
         DeliverySettings settings = context.settings();
+        boolean isWithinTenantShare = context.limits().addStream(application, settings.maxStreams());
         if (context.metrics().openStreams.sum() > settings.maxStreams()) {
             refuseAdmission(stream, "This gateway is at its limit of %d streams.".formatted(settings.maxStreams()));
+        } else if (!isWithinTenantShare) {
+            refuseAdmission(
+                    stream,
+                    "The tenant of application \"%s\" has its share of this gateway's %d streams."
+                            .formatted(application, settings.maxStreams()));
         } else if (context.limits().getStartingStreamCount(application) > settings.maxStartingStreams()) {
             refuseAdmission(
                     stream,
@@ -108,6 +114,7 @@ public final class DeliveryLoop {
             setActive(false);
         }
         context.metrics().openStreams.decrement();
+        context.limits().removeStream(request.source().application());
         if (request.source() instanceof StreamRequest.Durable durable) {
             unregisterStream(durable.key(), stream);
         }

@@ -2,6 +2,7 @@ package io.callswitch.delivery;
 
 import io.callswitch.delivery.filter.Filters;
 import io.callswitch.feed.proto.Filter;
+import io.callswitch.protocol.Tenants;
 import io.callswitch.runtime.SharedBudget;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -17,7 +18,10 @@ public final class GatewayLimits {
 
     private static final int FILTER_COPY_COUNT = 4;
 
-    private final SharedBudget<String> filterBudget = new SharedBudget<>();
+    private final SharedBudget<String> filterBudget = new SharedBudget<>(Tenants::getTenant);
+    /** Counts each stream as one byte. */
+    private final SharedBudget<String> streamBudget = new SharedBudget<>(Tenants::getTenant);
+
     private final int loopCount;
     private final AtomicInteger activeLoopCount = new AtomicInteger();
     private final Map<String, Integer> startingCountsByApplication = new ConcurrentHashMap<>();
@@ -55,6 +59,17 @@ public final class GatewayLimits {
                 + (long) FILTER_COPY_COUNT * filter.getSerializedSize();
         filterBudget.addBytes(application, byteCount);
         return () -> releaseFilter(application, byteCount);
+    }
+
+    /** Counts a new stream, and returns whether its tenant had room for it in its share of {@code maxStreams}. */
+    synchronized boolean addStream(String application, int maxStreams) {
+        boolean hasCapacity = streamBudget.hasTenantCapacity(application, maxStreams);
+        streamBudget.addBytes(application, 1);
+        return hasCapacity;
+    }
+
+    synchronized void removeStream(String application) {
+        streamBudget.addBytes(application, -1);
     }
 
     private synchronized void releaseFilter(String application, long byteCount) {

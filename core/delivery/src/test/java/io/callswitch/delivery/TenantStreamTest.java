@@ -55,6 +55,20 @@ class TenantStreamTest extends PartitionFixture {
     }
 
     @Test
+    void keepsAPartOfTheStreamsFromOneTenant() {
+        List<RecordingSink> streams = new ArrayList<>();
+        for (int index = 0; index < DeliverySettings.createSmall().maxStreams(); index++) {
+            streams.add(openStream("bank", SALES));
+            node.runBriefly();
+        }
+        RecordingSink other = openStream("shop", SALES);
+        node.runBriefly();
+
+        assertThat(streams).filteredOn(stream -> stream.ready).hasSize(114);
+        assertThat(other.ready).isTrue();
+    }
+
+    @Test
     void movesUnfilteredCursorOverEventsOfOtherTenants() {
         node.createSubscription(ALL);
         RecordingSink stream = node.connectConsumer();

@@ -243,6 +243,17 @@ class SubscriptionsTest {
     }
 
     @Test
+    void keepsAPartOfTheQuotaFromTheApplicationsOfOneTenant() {
+        cluster.view.setValue(ClusterSetting.MAX_SUBSCRIPTIONS, 18);
+        for (int index = 0; index < 16; index++) {
+            cluster.awaitValue(createClient("acme/application-" + index, "a").put());
+        }
+
+        assertThat(cluster.awaitError(createClient("acme/crm", "a").put())).isEqualTo(ErrorCode.OVERLOADED);
+        cluster.awaitValue(createClient("globex/crm", "a").put());
+    }
+
+    @Test
     void pagesAListByBytesAndAppliesAnotherApplicationsOperationBeforeABacklog() {
         var feeds = new FeedCluster(1, FeedSettings.createDefault());
         Filter filter = Filter.newBuilder().addQueues("q".repeat(60_000)).build();

@@ -6,6 +6,7 @@ import io.callswitch.feed.Feed;
 import io.callswitch.protocol.ErrorCode;
 import io.callswitch.protocol.Problem;
 import io.callswitch.protocol.Result;
+import io.callswitch.protocol.Tenants;
 import io.callswitch.runtime.ConcurrencyLimiter;
 import io.callswitch.runtime.Scheduler;
 import io.callswitch.runtime.SharedBudget;
@@ -34,7 +35,7 @@ public final class QueryQueue<T> {
     private final DeliverySettings settings;
     private final DeliveryMetrics metrics;
     private final ToLongFunction<T> sizeFunction;
-    private final SharedBudget<String> budget = new SharedBudget<>();
+    private final SharedBudget<String> budget = new SharedBudget<>(Tenants::getTenant);
     private final ConcurrencyLimiter limiter;
     private final Map<String, Integer> pendingCountsByApplication = new HashMap<>();
 

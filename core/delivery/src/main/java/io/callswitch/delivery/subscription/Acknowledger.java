@@ -7,6 +7,7 @@ import io.callswitch.feed.SubscriptionKey;
 import io.callswitch.protocol.ErrorCode;
 import io.callswitch.protocol.Problem;
 import io.callswitch.protocol.Result;
+import io.callswitch.protocol.Tenants;
 import io.callswitch.runtime.FairQueue;
 import io.callswitch.runtime.SharedBudget;
 import io.callswitch.runtime.TokenBucket;
@@ -47,7 +48,7 @@ public final class Acknowledger {
     private final LoopContext context;
     private final FanOut fanOut;
     private final TokenBucket saveTokens;
-    private final SharedBudget<String> budget = new SharedBudget<>();
+    private final SharedBudget<String> budget = new SharedBudget<>(Tenants::getTenant);
 
     /** Each of these is either saving or in {@link #readyQueues}. */
     private final Map<SubscriptionKey, RequestQueue> queuesByKey = new HashMap<>();

@@ -6,6 +6,7 @@ import io.callswitch.feed.proto.SubscriptionState;
 import io.callswitch.feed.subscription.SubscriptionRows.Row;
 import io.callswitch.protocol.ErrorCode;
 import io.callswitch.protocol.Result;
+import io.callswitch.protocol.Tenants;
 import io.callswitch.runtime.CycleEndTask;
 import io.callswitch.runtime.Environment;
 import io.callswitch.runtime.FairQueue;
@@ -53,7 +54,7 @@ public final class OperationForwarder {
     /** The time of each subscription's latest operation, oldest first, for {@link #MAX_FREQUENT_GAP_MICROS}. */
     private final SequencedMap<String, Long> recentMicrosByName = new LinkedHashMap<>();
 
-    private SharedBudget<String> budget = new SharedBudget<>();
+    private SharedBudget<String> budget = new SharedBudget<>(Tenants::getTenant);
     private boolean batchDue;
     private long batchDeadlineMicros = Long.MAX_VALUE;
     private Scheduler.Timer batchTimer = () -> {};
@@ -177,7 +178,7 @@ public final class OperationForwarder {
         List<Request> queuedRequests = queue.copyElements();
         sentBatch = null;
         queue.clear();
-        budget = new SharedBudget<>();
+        budget = new SharedBudget<>(Tenants::getTenant);
         for (Request request : sentRequests) {
             boolean isRead = request.operation().getActionCase() == Operation.ActionCase.ACTION_NOT_SET;
             request.callback()

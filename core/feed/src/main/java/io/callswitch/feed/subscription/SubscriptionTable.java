@@ -12,10 +12,10 @@ import io.callswitch.feed.subscription.SubscriptionRows.Row;
 import io.callswitch.protocol.ErrorCode;
 import io.callswitch.protocol.ProblemException;
 import io.callswitch.protocol.Result;
+import io.callswitch.protocol.Tenants;
 import io.callswitch.runtime.SharedBudget;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -34,9 +34,11 @@ public final class SubscriptionTable {
     private static final int VALUE_OVERHEAD_BYTES = 48;
 
     private final SubscriptionRows subscriptions = new SubscriptionRows();
-    private final Map<String, Integer> countsByApplication = new HashMap<>();
+    /** Counts each subscription as one byte. */
+    private final SharedBudget<String> countBudget = new SharedBudget<>(Tenants::getTenant);
+
     private final NavigableMap<String, SubscriptionKey> keysByPosition = new TreeMap<>();
-    private final SharedBudget<String> budget = new SharedBudget<>();
+    private final SharedBudget<String> budget = new SharedBudget<>(Tenants::getTenant);
     private final ConnectionIndex connections = new ConnectionIndex();
     private final FeedListener listener;
 
@@ -213,7 +215,7 @@ public final class SubscriptionTable {
     }
 
     private SubscriptionState create(SubscriptionKey key, Operation.Put put, long cursor) {
-        if (countsByApplication.getOrDefault(key.application(), 0) >= put.getApplicationQuota()) {
+        if (countBudget.getUsedBytes(key.application()) >= put.getApplicationQuota()) {
             throw new ProblemException(
                     ErrorCode.OVERLOADED,
                     "Application '" + key.application() + "' has reached its limit of " + put.getApplicationQuota()
@@ -223,6 +225,12 @@ public final class SubscriptionTable {
             throw new ProblemException(
                     ErrorCode.OVERLOADED,
                     "The cluster has reached its limit of " + put.getClusterQuota() + " subscriptions");
+        }
+        if (!countBudget.hasTenantCapacity(key.application(), put.getClusterQuota())) {
+            throw new ProblemException(
+                    ErrorCode.OVERLOADED,
+                    "The tenant of application '" + key.application() + "' has its share of the cluster's "
+                            + put.getClusterQuota() + " subscriptions");
         }
         requireCapacity(key.application(), put.getMaxTableBytes());
         var partition = SubscriptionState.newBuilder()
@@ -246,7 +254,7 @@ public final class SubscriptionTable {
         keysByPosition.put(key.formatPosition(), key);
         connections.addSubscription(key, subscription);
         budget.addBytes(key.application(), countBytes(subscription));
-        countsByApplication.merge(subscription.getApplication(), 1, Integer::sum);
+        countBudget.addBytes(key.application(), 1);
     }
 
     private SubscriptionState delete(SubscriptionKey key, SubscriptionState current) {
@@ -254,7 +262,7 @@ public final class SubscriptionTable {
         keysByPosition.remove(key.formatPosition());
         connections.removeSubscription(current);
         budget.addBytes(key.application(), -countBytes(current));
-        countsByApplication.computeIfPresent(key.application(), (_, count) -> count == 1 ? null : count - 1);
+        countBudget.addBytes(key.application(), -1);
         listener.onSuperseded(key, ++lastConsumerEpoch, Cause.DELETE);
         return current;
     }

@@ -2,6 +2,7 @@ package io.callswitch.server.auth;
 
 import io.callswitch.protocol.ErrorCode;
 import io.callswitch.protocol.ProblemException;
+import io.callswitch.protocol.Tenants;
 import io.callswitch.runtime.SharedBudget;
 import io.callswitch.runtime.TokenBucket;
 import java.net.InetAddress;
@@ -21,18 +22,22 @@ public final class ApplicationQuotas {
     private static final long MAX_UNSENT_RESPONSE_BYTES = 128 << 20;
     private static final long MAX_ANONYMOUS_RESPONSE_BYTES = 64 << 20;
 
+    private final int maxTotalConnections;
     private final int maxConnections;
     private final int maxRequestsPerSecond;
     private final LongSupplier nanoClock;
     private final Map<String, Usage> usageByApplication = new ConcurrentHashMap<>();
 
-    private final SharedBudget<String> responseBudget = new SharedBudget<>();
+    private final SharedBudget<String> responseBudget = new SharedBudget<>(Tenants::getTenant);
+
+    /** Counts each connection as one byte. */
+    private final SharedBudget<String> connectionBudget = new SharedBudget<>(Tenants::getTenant);
+
     private final SharedBudget<InetAddress> anonymousResponseBudget = new SharedBudget<>();
-    private int freeConnectionCount;
 
     public ApplicationQuotas(
             int maxNodeConnections, int maxConnections, int maxRequestsPerSecond, LongSupplier nanoClock) {
-        this.freeConnectionCount = maxNodeConnections - maxNodeConnections / UNAUTHENTICATED_DIVISOR;
+        this.maxTotalConnections = maxNodeConnections - maxNodeConnections / UNAUTHENTICATED_DIVISOR;
         this.maxConnections = maxConnections;
         this.maxRequestsPerSecond = maxRequestsPerSecond;
         this.nanoClock = nanoClock;
@@ -51,14 +56,18 @@ public final class ApplicationQuotas {
         if (principal.hasQuota() && usage.connectionCount >= maxConnections) {
             throw createRefusal(principal.application(), maxConnections + " connections");
         }
-        if (usage.connectionCount >= HELD_TO_FREE_RATIO * freeConnectionCount) {
+        if (usage.connectionCount >= HELD_TO_FREE_RATIO * (maxTotalConnections - connectionBudget.getUsedBytes())) {
             throw createRefusal(
                     principal.application(),
                     usage.connectionCount
                             + " connections, its share of http.max_connections and of the file descriptors");
         }
-        countConnections(usage, 1);
-        return () -> countConnections(usage, -1);
+        String application = principal.application();
+        if (!connectionBudget.hasTenantCapacity(application, maxTotalConnections)) {
+            throw createRefusal(application, "its tenant's share of http.max_connections");
+        }
+        countConnections(application, usage, 1);
+        return () -> countConnections(application, usage, -1);
     }
 
     /** Counts a response until the returned action releases it, or throws a {@link ProblemException}. */
@@ -86,9 +95,9 @@ public final class ApplicationQuotas {
         budget.addBytes(owner, addedBytes);
     }
 
-    private synchronized void countConnections(Usage usage, int addedCount) {
+    private synchronized void countConnections(String application, Usage usage, int addedCount) {
         usage.connectionCount += addedCount;
-        freeConnectionCount -= addedCount;
+        connectionBudget.addBytes(application, addedCount);
     }
 
     private Usage getUsage(Principal principal) {

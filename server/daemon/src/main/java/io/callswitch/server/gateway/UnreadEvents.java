@@ -1,5 +1,6 @@
 package io.callswitch.server.gateway;
 
+import io.callswitch.protocol.Tenants;
 import io.callswitch.runtime.SharedBudget;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -12,7 +13,7 @@ import java.util.SequencedSet;
  */
 final class UnreadEvents {
     private final long maxBytes;
-    private final SharedBudget<String> budget = new SharedBudget<>();
+    private final SharedBudget<String> budget = new SharedBudget<>(Tenants::getTenant);
 
     /** Oldest first. Holds no empty set. */
     private final Map<String, SequencedSet<Write>> writesByApplication = new HashMap<>();
