@@ -3,6 +3,8 @@ package io.callswitch.assembly;
 import static io.callswitch.assembly.TestCluster.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.callswitch.controller.Controller;
+import io.callswitch.protocol.Tenants;
 import io.callswitch.protocol.proto.CommandResult;
 import io.callswitch.protocol.proto.Event;
 import io.callswitch.protocol.proto.EventType;
@@ -26,6 +28,16 @@ class TenantRecoveryTest {
         assertThat(cluster.readFeed("gateway-1"))
                 .anyMatch(event -> event.getReason() == Event.Reason.DATA_LOSS)
                 .allMatch(event -> event.getTenant().equals(TestTenant.ID));
+    }
+
+    @Test
+    void remembersThatItHadTenantsAfterTheLastIsDeleted() {
+        Controller controller = cluster.getEntryNode().getController();
+        cluster.<Long>waitForValue(callback -> controller.getAdmin().assignTrunk("carrier", Tenants.DEFAULT, callback));
+        cluster.<Long>waitForValue(callback -> controller.getAdmin().removeTenant(TestTenant.ID, callback));
+
+        assertThat(controller.getTenants()).containsOnlyKeys(Tenants.DEFAULT);
+        assertThat(controller.hasTenants()).isTrue();
     }
 
     @Test

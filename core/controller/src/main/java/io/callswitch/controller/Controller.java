@@ -269,6 +269,11 @@ public final class Controller implements ClusterView {
     }
 
     @Override
+    public boolean hasTenants() {
+        return tenants.hasOtherTenants();
+    }
+
+    @Override
     public Sites getSites() {
         return sites.getSites();
     }

@@ -22,10 +22,12 @@ final class TenantRegistry {
     private static final int MAX_ID_COUNT = 4096;
 
     private volatile Map<String, TenantRecord> recordsById = Map.of();
+    private volatile boolean hasOtherTenants;
 
     TenantRegistry(ControllerReplica replica) {
         replica.addListener(() -> {
             Map<String, TenantRecord> current = indexRecords(replica.getState());
+            hasOtherTenants = current.size() > 1;
             current.values().removeIf(TenantRecord::getDeleted);
             if (!current.equals(recordsById)) {
                 recordsById = Collections.unmodifiableMap(new LinkedHashMap<>(current));
@@ -47,7 +49,6 @@ final class TenantRegistry {
         }
         var change = ControllerChange.newBuilder();
         if (state.getTenantsCount() == 0) {
-            // This record outlasts the last tenant, as that tenant's events do.
             change.addPutTenants(TenantRecord.getDefaultInstance());
         }
         return change.addPutTenants(tenant);
@@ -95,6 +96,11 @@ final class TenantRegistry {
     /** Any thread may call this. */
     Map<String, TenantRecord> getRecordsById() {
         return recordsById;
+    }
+
+    /** Counts the deleted ones too, whose calls and events may remain. Any thread may call this. */
+    boolean hasOtherTenants() {
+        return hasOtherTenants;
     }
 
     private static void requireAvailableId(Map<String, TenantRecord> records, String id, boolean mayRestore) {

@@ -42,7 +42,7 @@ public final class Gateway {
      * Must be called on the core thread. Each of {@code schedulers} gets one {@link DeliveryLoop}.
      *
      * @param nodeClocks returns the time that the node with an id would put in an event now, on any thread
-     * @param hasTenants returns whether a tenant was ever configured, on any thread
+     * @param hasTenants returns whether a tenant other than the default one was ever created, on any thread
      */
     public Gateway(
             Environment environment,

@@ -42,9 +42,9 @@ public interface ClusterView {
         return Map.of();
     }
 
-    /** Returns whether a tenant was ever configured. Any thread may call this. */
+    /** Returns whether a tenant other than the default one exists or was deleted. Any thread may call this. */
     default boolean hasTenants() {
-        return !getTenants().isEmpty();
+        return getTenants().size() > 1;
     }
 
     /** Returns the members, lowest node id first. Empty until a node with an empty disk has caught up. */

@@ -73,6 +73,18 @@ class TenantIsolationTest {
     }
 
     @Test
+    void reportsExpiryIfOnlyTheDefaultTenantIsConfigured() {
+        TestCluster.NODE_IDS.forEach(nodeId ->
+                cluster.getNode(nodeId).setTenants(Map.of(Tenants.DEFAULT, TenantRecord.getDefaultInstance())));
+        String callId = createCall("crm").getCallId();
+        Command.Builder hangup = cluster.createCommand(Command.Type.HANGUP);
+        cluster.sendCommandAs("crm", callId, hangup).awaitValue();
+        cluster.runFor(EXPIRY_MICROS);
+
+        assertThat(cluster.sendCommandAs("crm", callId, hangup).awaitError()).isEqualTo(ErrorCode.REQUEST_EXPIRED);
+    }
+
+    @Test
     void hidesCallInOfflineRead() {
         String callId = createCall(ACME).getCallId();
         String ownerId = cluster.getOwnerId(CallIds.parseShard(callId));

@@ -128,6 +128,12 @@ public final class ClusterMirror implements ClusterView, LeaderView {
         return source.getTenants();
     }
 
+    /** The source allows any thread to call this. */
+    @Override
+    public boolean hasTenants() {
+        return source.hasTenants();
+    }
+
     @Override
     public void addChangeListener(Runnable listener) {
         changeListeners.add(listener);

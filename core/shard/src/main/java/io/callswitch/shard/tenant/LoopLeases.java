@@ -26,7 +26,7 @@ public final class LoopLeases {
     }
 
     public boolean hasTenants() {
-        return cluster.hasTenants();
+        return !cluster.getTenants().isEmpty();
     }
 
     /**

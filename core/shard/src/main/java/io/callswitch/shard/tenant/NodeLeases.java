@@ -83,7 +83,7 @@ public final class NodeLeases {
 
     /** A switch node calls this once a tick. */
     public void updateLeases() {
-        if (!cluster.hasTenants()) {
+        if (cluster.getTenants().isEmpty()) {
             return;
         }
         long nowMicros = scheduler.getMonotonicMicros();
