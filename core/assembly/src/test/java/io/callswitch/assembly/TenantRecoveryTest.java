@@ -33,7 +33,7 @@ class TenantRecoveryTest {
     @Test
     void remembersThatItHadTenantsAfterTheLastIsDeleted() {
         Controller controller = cluster.getEntryNode().getController();
-        cluster.<Long>waitForValue(callback -> controller.getAdmin().assignTrunk("carrier", Tenants.DEFAULT, callback));
+        cluster.<Long>waitForValue(callback -> controller.getAdmin().assignTrunk("carrier", Tenants.ALL, callback));
         cluster.<Long>waitForValue(callback -> controller.getAdmin().removeTenant(TestTenant.ID, callback));
 
         assertThat(controller.getTenants()).containsOnlyKeys(Tenants.DEFAULT);

@@ -65,6 +65,14 @@ final class TrunkRegistry {
         if (name.equals(Trunks.SIMULATOR) && !tenant.equals(Tenants.ALL)) {
             throw new ProblemException(ErrorCode.INVALID_REQUEST, "all tenants share the trunk " + name);
         }
+        // The calls of its former tenant could still dial on it, through a waiting leg or a fallback.
+        String owner = mapTenantsByName(state).getOrDefault(name, Tenants.DEFAULT);
+        if (!owner.equals(Tenants.DEFAULT) && !Tenants.canAccess(tenant, owner)) {
+            throw new ProblemException(
+                    ErrorCode.INVALID_STATE,
+                    "trunk " + name + " belongs to the tenant " + owner
+                            + ", which cannot lose it; add a trunk with another name");
+        }
         boolean hasLegs = TrunkStatus.listTrunks(state, reports).stream()
                 .filter(trunk -> trunk.name().equals(name) && !Tenants.canAccess(tenant, trunk.tenant()))
                 .flatMap(trunk -> trunk.instances().stream())

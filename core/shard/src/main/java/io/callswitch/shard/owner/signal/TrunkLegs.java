@@ -8,6 +8,7 @@ import io.callswitch.calls.WireCall;
 import io.callswitch.calls.WireLeg;
 import io.callswitch.calls.signal.Adoptions;
 import io.callswitch.protocol.InstanceKey;
+import io.callswitch.protocol.Trunks;
 import io.callswitch.protocol.proto.DirectiveAck;
 import io.callswitch.shard.owner.OwnerCounters.Name;
 import io.callswitch.shard.owner.SwitchContext;
@@ -277,6 +278,10 @@ public final class TrunkLegs implements DirectiveBatches.Sender {
         WireLeg leg = call == null ? null : call.findLeg(legId);
         if (call == null || leg == null || !node.trunks().needsAssignment(leg.getInstance())) {
             return true;
+        }
+        if (!call.isVisibleTo(Trunks.getTenant(leg.getTrunk(), node.cluster().getTenantsByTrunk()))) {
+            // The trunk has moved to another tenant, or this node does not know it yet.
+            return false;
         }
         long instanceId = node.trunks().selectInstance(leg.getTrunk());
         if (instanceId == leg.getInstanceId()) {
