@@ -7,7 +7,7 @@ import { startCluster, waitUntil } from "@callswitch/testing";
 import WebSocket from "ws";
 import { CheckedHttp, type OpenApiDocument } from "./support/checked-http.js";
 
-const cluster = await startCluster({ gatewayCount: 1 });
+const cluster = await startCluster({ gatewayCount: 1, settings: { "quotas.max_requests_per_second": 1500 } });
 const url = cluster.gatewayUrls[0]!;
 const http = new CheckedHttp(
   (await (await fetch(`${url}/openapi.json`)).json()) as OpenApiDocument,
@@ -58,7 +58,7 @@ test("max_calls refuses a further call, and names the limit", async () => {
   await http.sendRequest("createCall", { body: createOriginate() });
 });
 
-test("pipelined commands past max_event_bytes_per_second are slowed, and all run in order", async () => {
+test("pipelined commands past max_event_bytes_per_second and the request quota are slowed, and all run in order", async () => {
   const [commandCount, bytesPerSecond] = [3000, 150_000];
   const token = await createTenant("verbose", { max_event_bytes_per_second: bytesPerSecond });
   const { call_id } = await http.sendRequest<api.CreateCallResult>("createCall", { token, body: createOriginate() });

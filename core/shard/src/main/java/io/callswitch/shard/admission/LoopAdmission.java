@@ -132,7 +132,8 @@ public final class LoopAdmission {
         this.shards = shards;
         updateMicros = scheduler.getMonotonicMicros();
         sampleMicros = updateMicros;
-        int maxLength = 2 * settings.limits().queuedTaskCount();
+        // More than one entry node can have pending for a sender.
+        int maxLength = 8 * settings.limits().queuedTaskCount();
         var callPolicy = new Policy(
                 /* minRate= */ 20,
                 /* recentSeconds= */ 1,

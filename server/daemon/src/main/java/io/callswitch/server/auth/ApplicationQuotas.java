@@ -19,6 +19,7 @@ public final class ApplicationQuotas {
     /** One in this many of the node's connections is kept for clients that have not authenticated yet. */
     private static final int UNAUTHENTICATED_DIVISOR = 8;
 
+    private static final double MAX_DEBT_SECONDS = 0.1;
     private static final long MAX_UNSENT_RESPONSE_BYTES = 128 << 20;
     private static final long MAX_ANONYMOUS_RESPONSE_BYTES = 64 << 20;
 
@@ -48,6 +49,14 @@ public final class ApplicationQuotas {
         if (principal.hasQuota() && !getUsage(principal).tryAcquireRequest()) {
             throw createRefusal(principal.application(), maxRequestsPerSecond + " requests a second");
         }
+    }
+
+    /**
+     * Counts a request that {@link #acquireRequest} has refused, unless the application is too far in debt. While it is in debt, that method refuses
+     * every request, so these take precedence.
+     */
+    public boolean tryBorrowRequest(Principal principal) {
+        return getUsage(principal).tryBorrowRequest();
     }
 
     /** Counts one connection and returns the action that releases it, or throws a {@link ProblemException}. */
@@ -113,6 +122,15 @@ public final class ApplicationQuotas {
         int connectionCount;
         private final TokenBucket requestTokens =
                 new TokenBucket(maxRequestsPerSecond, (double) TimeUnit.SECONDS.toNanos(1) / maxRequestsPerSecond);
+
+        synchronized boolean tryBorrowRequest() {
+            long nowNanos = nanoClock.getAsLong();
+            if (requestTokens.countTokens(nowNanos) < -maxRequestsPerSecond * MAX_DEBT_SECONDS) {
+                return false;
+            }
+            requestTokens.takeTokens(1, nowNanos);
+            return true;
+        }
 
         synchronized boolean tryAcquireRequest() {
             return requestTokens.tryAcquire(nanoClock.getAsLong());

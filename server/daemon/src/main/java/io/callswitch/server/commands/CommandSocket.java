@@ -21,6 +21,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Queue;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -50,7 +51,7 @@ final class CommandSocket implements StreamListener {
     private final CycleEndTask sendTask;
     private final StreamConnection connection;
     private final CommandWindow window;
-    /** The rest of a read that exceeded the window. */
+    /** The rest of a read that exceeded the window or the request quota. */
     private final Queue<byte[]> heldMessages = new ArrayDeque<>(0);
 
     private boolean resumeScheduled;
@@ -76,12 +77,11 @@ final class CommandSocket implements StreamListener {
 
     @Override
     public void onTextMessage(byte[] json) {
-        if (heldMessages.isEmpty() && hasCapacity()) {
-            startMessage(json);
-        } else {
+        if (!heldMessages.isEmpty() || !hasCapacity() || !tryStartMessage(json)) {
             heldMessages.add(json);
         }
-        if (!hasCapacity()) {
+        // A held message has paused the reading already.
+        if (heldMessages.size() == 1 || (heldMessages.isEmpty() && !hasCapacity())) {
             updateReading();
         }
     }
@@ -91,16 +91,27 @@ final class CommandSocket implements StreamListener {
         updateReading();
     }
 
-    private void startMessage(byte[] json) {
+    /** Past the request quota, a new call is refused. A message for a live call waits, because later ones would overtake its repeat. */
+    private boolean tryStartMessage(byte[] json) {
+        Problem refusal = null;
+        try {
+            quotas.acquireRequest(principal);
+        } catch (ProblemException exception) {
+            if (!addressesCall(json)) {
+                refusal = exception.getProblem();
+            } else if (!quotas.tryBorrowRequest(principal)) {
+                return false;
+            }
+        }
         pendingMessageCount++;
         pendingBytes += json.length;
         var message = new PendingMessage(json);
-        try {
-            quotas.acquireRequest(principal);
+        if (refusal == null) {
             batches.requests.addMessage(message::parseRequest);
-        } catch (ProblemException exception) {
-            message.refuseMessage(exception.getProblem());
+        } else {
+            message.refuseMessage(refusal);
         }
+        return true;
     }
 
     /** An overloaded node refuses most messages with the same problem. */
@@ -133,12 +144,14 @@ final class CommandSocket implements StreamListener {
 
     private void updateReading() {
         window.updateSize(pendingMessageCount, scheduler.getMonotonicMicros());
-        while (!heldMessages.isEmpty() && hasCapacity()) {
-            startMessage(heldMessages.remove());
+        while (!heldMessages.isEmpty() && hasCapacity() && tryStartMessage(heldMessages.element())) {
+            heldMessages.remove();
         }
-        connection.setReading(connection.isWritable() && hasCapacity());
-        // The window grows even if no reply comes, as when it is full of commands to an offline shard.
-        if (!hasCapacity() && !resumeScheduled) {
+        boolean paused = !heldMessages.isEmpty() || !hasCapacity();
+        connection.setReading(connection.isWritable() && !paused);
+        // The quota and the window grow even if no reply comes, as when the window is full of commands to an offline
+        // shard.
+        if (paused && !resumeScheduled) {
             resumeScheduled = true;
             scheduler.schedule(CommandWindow.DECREASE_INTERVAL_MICROS, () -> {
                 resumeScheduled = false;
@@ -163,18 +176,28 @@ final class CommandSocket implements StreamListener {
 
     /** Reads only as far as the id, so that an oversized or partly malformed message still gets a matching reply. */
     private static String findIdInRefusedMessage(byte[] json) {
+        String idJson = findField(json, Set.of("id"));
+        return idJson == null ? NO_ID : idJson;
+    }
+
+    private static boolean addressesCall(byte[] json) {
+        return findField(json, Set.of("call_id", "leg_id")) != null;
+    }
+
+    /** Returns the JSON of a message's first number or string with one of {@code fieldNames}, or null. */
+    private static @Nullable String findField(byte[] json, Set<String> fieldNames) {
         try (JsonParser parser = Json.createParser(json)) {
             parser.nextToken();
             for (String name = parser.nextName(); name != null; name = parser.nextName()) {
                 JsonToken value = parser.nextToken();
-                if (name.equals("id") && (value.isNumeric() || value == JsonToken.VALUE_STRING)) {
+                if (fieldNames.contains(name) && (value.isNumeric() || value == JsonToken.VALUE_STRING)) {
                     return value.isNumeric() ? parser.getString() : formatId(StringNode.valueOf(parser.getString()));
                 }
                 parser.skipChildren();
             }
-            return NO_ID;
+            return null;
         } catch (JacksonException _) {
-            return NO_ID;
+            return null;
         }
     }
 
