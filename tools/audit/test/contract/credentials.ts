@@ -87,7 +87,8 @@ export function registerCredentialTests(api: Application): void {
         if (!template.startsWith("/v1/")) continue;
         const path = template.replace("{call_id}", call_id).replace(/{\w+}/, "absent");
         for (const [method, { security = [] }] of Object.entries(operations)) {
-          if (method === "parameters" || security.some(({ token }) => token?.length === 0 || token?.includes(scope))) continue;
+          if (method === "parameters" || security.some(({ token }) => token?.length === 0 || token?.includes(scope)))
+            continue;
           const { status } = await application.sendRequest(method.toUpperCase(), path);
           assert.equal(status, 403, `${scope}: ${method} ${path}`);
         }
