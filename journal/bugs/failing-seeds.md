@@ -11,4 +11,6 @@
 | A correction is missing | 5, such as 306890 | The checker: a peer in a blind transfer's source had lost its record, which makes the estimate final. | It counts those peers. |
 | A correction is missing | 317777 | The simulation: an instance handed off a leg whose record an estimate awaited, and exited. | It reports that record as lost. |
 | `CORRECTION_MISMATCH` | 312098 | The checker counted a hold that preceded its answer in the same microsecond. | That order is uncertain. |
-| A `bridge` gets no final result | 307883 | A link between sites was limited to 15 kB/s for good. | Open |
+| A `bridge` gets no final result | 307883 | A link between sites was limited to 15 kB/s for good, and resends of the join filled it. | A join backs off its prepares. |
+
+Of 2,500 later seeds, one failed in the checker: it required a correction where a ring timeout had preceded a join, which makes the estimate final. The phone had rung after that deadline, so its bill hid it.

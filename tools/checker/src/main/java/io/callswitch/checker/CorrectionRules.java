@@ -157,8 +157,17 @@ final class CorrectionRules {
                                 && (endMicros == leg.aloneAtMicros
                                         || endMicros
                                                 > Event.toMicros(cause.data().endedAt()))));
-        leg.mayBeFinal =
-                endsAtLaterAction || !call.complete || hangup.data().reason().equals("data_loss");
+        // A phone that rang after its deadline hides that deadline, which may precede the join or split.
+        boolean hasHiddenCause = cause != null
+                && leg.aloneAtMicros != 0
+                && cause.data().reason().equals("ring_timeout")
+                && hangup.data().reason().equals("peer_hangup")
+                && cause.data().endedAt() != null
+                && cause.data().endedAt().equals(cause.data().ringingAt());
+        leg.mayBeFinal = endsAtLaterAction
+                || hasHiddenCause
+                || !call.complete
+                || hangup.data().reason().equals("data_loss");
         while (legs.size() > maxLegCount) {
             hasEvictedLegs = true;
             checkFigures(legs.pollFirstEntry().getValue());

@@ -3,16 +3,20 @@ package io.callswitch.consumers;
 import static io.callswitch.config.InvalidKeyException.checkKey;
 
 import io.callswitch.client.Subscriptions;
+import io.callswitch.client.model.CallswitchException;
 import io.callswitch.client.model.Filter;
 import io.callswitch.client.model.Subscription;
 import io.callswitch.config.ConfigException;
 import java.util.List;
+import java.util.concurrent.CompletionException;
 
 /**
  * A subscription whose consumers must share one storage, since each would otherwise have only a part of its state. Its name ends with
  * {@code storageId}, 8 hexadecimal digits that the storage holds. {@code storageKind} is for error messages.
  */
 public record BoundSubscription(String baseName, String storageId, String storageKind) {
+    private static final int MAX_ATTEMPT_COUNT = 5;
+
     /** Rejects {@code key} unless {@code baseName} is valid. */
     public static void checkName(String baseName, String key) {
         checkKey(
@@ -27,6 +31,27 @@ public record BoundSubscription(String baseName, String storageId, String storag
 
     /** Creates or updates the subscription, or throws a {@link ConfigException} if another storage has one with {@code baseName}. */
     public void defineSubscription(
+            Subscriptions subscriptions,
+            Filter filter,
+            Subscription.Start start,
+            int partitionCount,
+            Subscription.Order order) {
+        // The SDK repeats no change whose outcome is unknown, but each of these is idempotent.
+        for (int attemptCount = 1; ; attemptCount++) {
+            try {
+                putDefinition(subscriptions, filter, start, partitionCount, order);
+                return;
+            } catch (CompletionException exception) {
+                if (attemptCount == MAX_ATTEMPT_COUNT
+                        || !(exception.getCause() instanceof CallswitchException cause)
+                        || cause.getOutcome() != CallswitchException.Outcome.UNKNOWN) {
+                    throw exception;
+                }
+            }
+        }
+    }
+
+    private void putDefinition(
             Subscriptions subscriptions,
             Filter filter,
             Subscription.Start start,
