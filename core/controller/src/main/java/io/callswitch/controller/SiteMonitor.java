@@ -111,10 +111,12 @@ final class SiteMonitor {
                 topology.getMembersList().stream().map(Member::getNode).toList(),
                 replication::getRoundTripMicros);
         updateReplication();
-        topology.getMembersList().stream()
-                .map(Topologies::getId)
-                .filter(sites::isDistant)
-                .forEach(environment.network()::compressLink);
+        environment
+                .network()
+                .setDistantNodes(topology.getMembersList().stream()
+                        .map(Topologies::getId)
+                        .filter(sites::isDistant)
+                        .collect(Collectors.toMap(id -> id, sites::getSite)));
         distantVoterIds =
                 replication.getPeerVoterIds().stream().filter(sites::isDistant).toList();
         maxRoundTripMicros = namedSites.stream()

@@ -7,6 +7,7 @@ package io.callswitch.network;
 final class InactivityDetector {
     private static final int WINDOW_TICKS = 30;
     private static final int MAX_GAP_TICKS = 25;
+    private static final int MAX_BUSY_GAP_TICKS = 3;
 
     private int inactiveTicks;
     private int windowTicks;
@@ -29,6 +30,11 @@ final class InactivityDetector {
             windowGapTicks = 1;
             windowTicks = 0;
         }
+    }
+
+    /** Returns whether messages have recently arrived on about every tick, and still do. */
+    boolean isBusy() {
+        return expectedGapTicks <= MAX_BUSY_GAP_TICKS && getOverdueTicks() == 0;
     }
 
     /** Returns the number of ticks by which the next message is late, or 0. */

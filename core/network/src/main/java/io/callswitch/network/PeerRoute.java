@@ -8,9 +8,10 @@ import io.callswitch.runtime.Environment;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** Selects the path of the messages to one node: the direct link, or a relay while that link is cut. A null relay id is the direct path. */
+/** Selects the path of the messages to one node: the direct link, or a relay while that link is cut or congested. A null relay id is the direct path. */
 final class PeerRoute {
     /** A peer that resumes from a pause answers on every path at once, so its direct answer gets this long to arrive. */
     private static final long RELAY_DELAY_MICROS = 20_000;
@@ -26,12 +27,20 @@ final class PeerRoute {
     /** The probes of two ticks. A direct link that answers only older ones is slower than the relay. */
     private static final int RECENT_PROBE_COUNT = 4;
 
+    /** A congested link answers promptly once its traffic has left, so only returning that traffic shows whether it has recovered. */
+    private static final int CONGESTION_HOLD_TICKS = 200;
+
     private static final int MAX_HELD_BYTES = 1 << 20;
 
     final String peerId;
     final InactivityDetector inactivity = new InactivityDetector();
     final InboundOrder inboundOrder = new InboundOrder();
 
+    /** The peer's site, or null unless it is distant. */
+    @Nullable
+    String distantSite;
+
+    private final CongestionDetector congestion = new CongestionDetector();
     private final Environment environment;
     private final Listener listener;
     private final List<Payload> heldPayloads = new ArrayList<>();
@@ -41,6 +50,7 @@ final class PeerRoute {
     private int ticksSinceRelayAnswer;
     private int ticksSinceDirectAnswer;
     private int answeredTicks;
+    private int remainingHoldTicks;
     private int heldBytes;
 
     /** The probe that follows the relay's last payload, or 0. Until its answer, payloads are held, since they would overtake those. */
@@ -48,7 +58,7 @@ final class PeerRoute {
 
     /** The owner of all routes. */
     interface Listener {
-        List<String> selectRelayCandidates();
+        List<String> selectRelayCandidates(Predicate<PeerRoute> filter);
 
         /** {@code lossless} is false if messages on the previous path may have been lost. */
         void onRouteChanged(PeerRoute route, boolean lossless);
@@ -94,19 +104,23 @@ final class PeerRoute {
             sendProbe(null);
         }
         if (due && overdueTicks > 1) {
-            listener.selectRelayCandidates().forEach(this::sendProbe);
+            listener.selectRelayCandidates(_ -> true).forEach(this::sendProbe);
         }
+        checkCongestion();
     }
 
     void handleProbe(@Nullable String probeRelayId, Probe probe) {
         sendMessage(probeRelayId, RoutingMessage.newBuilder().setAnsweredProbeNumber(probe.getNumber()));
         if (probe.getRequestsRelay() && probeRelayId != null && relayId == null) {
             changeRoute(probeRelayId, /* lossless= */ false);
+        } else if (probe.getRequestsRelay()) {
+            answeredTicks = 0;
         }
     }
 
     void handleAnswer(@Nullable String answerRelayId, long answeredNumber) {
         if (answerRelayId == null) {
+            congestion.recordAnswer(answeredNumber);
             ticksSinceDirectAnswer = probeNumber - answeredNumber < RECENT_PROBE_COUNT ? 0 : ticksSinceDirectAnswer;
         } else if (answerRelayId.equals(relayId)) {
             ticksSinceRelayAnswer = 0;
@@ -115,7 +129,8 @@ final class PeerRoute {
             }
         } else if (relayId == null) {
             environment.scheduler().schedule(RELAY_DELAY_MICROS, () -> {
-                if (relayId == null && inactivity.getOverdueTicks() > 0) {
+                if (relayId == null && (inactivity.getOverdueTicks() > 0 || congestion.isCongested())) {
+                    remainingHoldTicks = congestion.isCongested() ? CONGESTION_HOLD_TICKS : 0;
                     changeRoute(answerRelayId, /* lossless= */ false);
                 }
             });
@@ -125,6 +140,7 @@ final class PeerRoute {
     /** Returns to the direct link once the relay has delivered its payloads. */
     void leaveRelay() {
         if (relayId != null && lastRelayProbeNumber == 0) {
+            remainingHoldTicks = 0;
             sendProbe(relayId);
             lastRelayProbeNumber = probeNumber;
         }
@@ -134,12 +150,31 @@ final class PeerRoute {
     void abandonRelay() {
         changeRoute(null, /* lossless= */ false);
         if (inactivity.getOverdueTicks() > 0) {
-            listener.selectRelayCandidates().forEach(this::sendProbe);
+            listener.selectRelayCandidates(_ -> true).forEach(this::sendProbe);
+        }
+    }
+
+    /** The silence of a paused peer is no congestion, so its backlog gets the whole time of a new probe. */
+    private void checkCongestion() {
+        String site = distantSite;
+        if (site == null || !inactivity.isBusy()) {
+            congestion.reset();
+            return;
+        }
+        if (congestion.onTick()) {
+            sendProbe(null);
+            congestion.recordProbe(probeNumber);
+        }
+        if (congestion.isCongested()) {
+            // A relay in either end's site would use the same link.
+            listener.selectRelayCandidates(other -> other.distantSite != null && !other.distantSite.equals(site))
+                    .forEach(this::sendProbe);
         }
     }
 
     private void checkRelay() {
-        answeredTicks = ticksSinceDirectAnswer++ <= 1 ? answeredTicks + 1 : 0;
+        remainingHoldTicks = Math.max(0, remainingHoldTicks - 1);
+        answeredTicks = ticksSinceDirectAnswer++ <= 1 && remainingHoldTicks == 0 ? answeredTicks + 1 : 0;
         if (++ticksSinceRelayAnswer > RELAY_TIMEOUT_TICKS) {
             abandonRelay();
         } else if (answeredTicks >= RETURN_TICKS) {
@@ -158,6 +193,8 @@ final class PeerRoute {
                 .build();
         ticksSinceRelayAnswer = 0;
         answeredTicks = 0;
+        remainingHoldTicks = newRelayId == null ? 0 : remainingHoldTicks;
+        congestion.reset();
         lastRelayProbeNumber = 0;
         // Announces the route before its first payload.
         sendProbe(newRelayId);
@@ -168,8 +205,9 @@ final class PeerRoute {
     }
 
     private void sendProbe(@Nullable String probeRelayId) {
-        boolean requestsRelay =
-                relayId != null && Objects.equals(probeRelayId, relayId) && inactivity.getOverdueTicks() > 0;
+        boolean requestsRelay = relayId != null
+                && Objects.equals(probeRelayId, relayId)
+                && (inactivity.getOverdueTicks() > 0 || remainingHoldTicks > 0);
         sendMessage(
                 probeRelayId,
                 RoutingMessage.newBuilder()

@@ -18,12 +18,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A {@link Network} that reaches a node through one other node while the link between the two is cut, in one direction or both.
+ * A {@link Network} that reaches a node through one other node while the link between the two is cut, in one direction or both. It also
+ * reaches a distant node through a third site while their link is congested.
  *
  * <p>Only the nodes of {@link #addPeer} can be an origin, a relay or a destination. The relay names the origin from its
  * authenticated connection, forwards only over a direct link, and drops what that link has no room for. A node with an
@@ -101,8 +103,9 @@ public final class RoutedNetwork implements Network {
     }
 
     @Override
-    public void compressLink(String nodeId) {
-        links.compressLink(nodeId);
+    public void setDistantNodes(Map<String, String> sitesByNodeId) {
+        routes.values().forEach(route -> route.distantSite = sitesByNodeId.get(route.peerId));
+        links.setDistantNodes(sitesByNodeId);
     }
 
     @Override
@@ -276,10 +279,11 @@ public final class RoutedNetwork implements Network {
         }
 
         @Override
-        public List<String> selectRelayCandidates() {
+        public List<String> selectRelayCandidates(Predicate<PeerRoute> filter) {
             List<String> nodeIds = new ArrayList<>();
             for (PeerRoute route : routes.values()) {
-                if (route.getRelayId() == null
+                if (filter.test(route)
+                        && route.getRelayId() == null
                         && route.inactivity.getOverdueTicks() == 0
                         && links.isWritable(route.peerId)) {
                     nodeIds.add(route.peerId);
@@ -296,7 +300,7 @@ public final class RoutedNetwork implements Network {
                 LOGGER.info("{} no longer reaches {} through a relay", environment.nodeId(), route.peerId);
             } else {
                 LOGGER.warn(
-                        "The link between {} and {} is cut, so {} relays their messages",
+                        "The link between {} and {} is cut or congested, so {} relays their messages",
                         environment.nodeId(),
                         route.peerId,
                         route.getRelayId());

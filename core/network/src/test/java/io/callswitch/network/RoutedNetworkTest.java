@@ -88,6 +88,34 @@ class RoutedNetworkTest {
     }
 
     @Test
+    void relaysACongestedDistantLinkThroughAThirdSiteAndReturnsLater() {
+        nodes.get("a").setDistantNodes(Map.of("b", "west", "c", "west", "d", "central"));
+        List<Envelope> routingMessages = recordRoutingMessages();
+
+        growQueue("a", "b");
+
+        assertThat(routingMessages)
+                .filteredOn(envelope -> ((RoutingMessage) envelope.message()).hasPayload())
+                .isNotEmpty()
+                .allMatch(envelope ->
+                        envelope.senderId().equals("d") || envelope.receiverId().equals("d"));
+        network.setConditions("a", "b", LinkConditions.createDefault().withDelay(2_000, 5_000));
+        assertLosslessFor(10 * SECOND);
+        assertThat(nodes.get("a").isRelayed("b")).isTrue();
+        assertThat(nodes.get("b").isRelayed("a")).isTrue();
+        assertLosslessFor(12 * SECOND);
+        assertThat(nodes.get("a").isRelayed("b")).isFalse();
+        assertThat(nodes.get("b").isRelayed("a")).isFalse();
+    }
+
+    @Test
+    void keepsACongestedLinkToANearbyNode() {
+        growQueue("a", "b");
+
+        assertThat(nodes.get("a").isRelayed("b")).isFalse();
+    }
+
+    @Test
     void dropsDirectMessageThatRelayedOnesHaveOvertaken() {
         long staleMicros = simulation.getNowMicros() - 1;
         cutLinks("a", "b");
@@ -262,6 +290,15 @@ class RoutedNetworkTest {
     }
 
     /** Asserts that a and b receive every message that they send each other in the next {@code durationMicros}. */
+    /** Delays the link by up to 900 ms, in steps that never leave it inactive. */
+    private void growQueue(String senderId, String receiverId) {
+        for (long delayMicros = 10_000; delayMicros <= 900_000; delayMicros += 10_000) {
+            network.setConditions(
+                    senderId, receiverId, LinkConditions.createDefault().withDelay(delayMicros, delayMicros));
+            simulation.runFor(50_000);
+        }
+    }
+
     private void assertLosslessFor(long durationMicros) {
         long startMicros = simulation.getNowMicros();
         simulation.runFor(durationMicros + 100_000);

@@ -1,6 +1,7 @@
 package io.callswitch.runtime;
 
 import com.google.protobuf.MessageLite;
+import java.util.Map;
 
 /**
  * Authenticated messages between peers, which are nodes and trunks. A message may be lost, delayed, duplicated or
@@ -24,8 +25,8 @@ public interface Network {
         return false;
     }
 
-    /** Compresses what the current connection to a node sends, which trades CPU time for bandwidth. Idempotent. */
-    default void compressLink(String nodeId) {}
+    /** Takes the site of each distant node, whose link may be short of bandwidth. A new connection needs another call. */
+    default void setDistantNodes(Map<String, String> sitesByNodeId) {}
 
     /** Keeps a connection to the node at {@code address} ({@code host:port}) from now on. Idempotent. */
     void addPeer(String nodeId, String address);

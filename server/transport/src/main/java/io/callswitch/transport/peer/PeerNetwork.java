@@ -136,10 +136,12 @@ public final class PeerNetwork implements Network {
     }
 
     @Override
-    public void compressLink(String nodeId) {
-        PeerConnection connection = connections.get(nodeId);
-        if (connection != null && formats.canWriteFormat4()) {
-            connection.enableCompression();
+    public void setDistantNodes(Map<String, String> sitesByNodeId) {
+        for (String nodeId : sitesByNodeId.keySet()) {
+            PeerConnection connection = connections.get(nodeId);
+            if (connection != null && formats.canWriteFormat4()) {
+                connection.enableCompression();
+            }
         }
     }
 

@@ -62,7 +62,7 @@ class PeerNetworkTest {
         dialer.connectTo(listener);
         listener.scheduler.runAndWait(() -> {
             listener.network.getFormats().raiseActiveFormat(4);
-            listener.network.compressLink("b");
+            listener.network.setDistantNodes(Map.of("b", "west"));
         });
         List<String> texts = IntStream.of(0, 20_000, 5, 500, 3_000_000, 700_000, 9)
                 .mapToObj("x"::repeat)
