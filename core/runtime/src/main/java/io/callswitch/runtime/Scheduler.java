@@ -113,6 +113,9 @@ public interface Scheduler {
         return List.of(this);
     }
 
+    /** Announces work for the child loops that would be over before their measured load showed it. */
+    default void expectBurst() {}
+
     /** Returns how many other threads now run this one's child loops. */
     default int getChildThreadCount() {
         return 0;

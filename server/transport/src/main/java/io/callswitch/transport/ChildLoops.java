@@ -79,6 +79,12 @@ final class ChildLoops implements AutoCloseable {
         return threadCount;
     }
 
+    /** Call it on the parent's thread. */
+    void useAllThreads() {
+        policy.useAllThreads();
+        threadCount = policy.getThreadCount();
+    }
+
     /** Any thread may call this. */
     void runOnSelectedThread(int loopIndex, Runnable cycle) {
         boolean onParent = parent.getEventLoop().inEventLoop();

@@ -288,6 +288,14 @@ public final class EventLoopScheduler implements Scheduler, AutoCloseable {
 
     /** {@inheritDoc} Call it once, on this thread. */
     @Override
+    public void expectBurst() {
+        ChildLoops loops = childLoops;
+        if (loops != null) {
+            loops.useAllThreads();
+        }
+    }
+
+    @Override
     public List<Scheduler> createChildLoops(String name) {
         if (childLoops != null) {
             throw new IllegalStateException("Scheduler " + this.name + " already has child loops");

@@ -75,6 +75,12 @@ final class LoadPolicy {
         return Math.max(step.intervalFactor, hasSlowSyncs ? 2 : 1);
     }
 
+    /** Gives each loop a thread until a whole second has shown that fewer suffice. */
+    void useAllThreads() {
+        threadCount = loopCount;
+        startPeriod(step.compareTo(Step.THREADS) < 0 ? Step.THREADS : step);
+    }
+
     /** Takes the recent duration of a sync, as a share of the shortest interval. */
     void addSyncSample(double syncShare) {
         meanSyncShare += SYNC_SAMPLE_WEIGHT * (Math.min(syncShare, 2 * SLOW_SYNC_SHARE) - meanSyncShare);

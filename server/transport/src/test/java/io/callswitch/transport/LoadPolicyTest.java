@@ -44,6 +44,16 @@ class LoadPolicyTest {
     }
 
     @Test
+    void takesAllThreadsAtOnceForABurstAndReturnsThem() {
+        addSamples(30, 0.1, 0.1);
+        policy.useAllThreads();
+        addSamples(9, 0.1, 0.1);
+        assertThat(policy.getThreadCount()).isEqualTo(4);
+        addSamples(1, 0.1, 0.1);
+        assertThat(policy.getThreadCount()).isZero();
+    }
+
+    @Test
     void returnsToShortRoundsWithinTwoSecondsOfASurge() {
         addSamples(30, 0.9, 3.6);
         addSamples(20, 0.1, 0.1);

@@ -9,6 +9,7 @@ import java.util.function.Consumer;
  * the commits, messages and changes of the core thread in the order in which they happened, only later.
  */
 public final class LoopLink {
+    private final Scheduler core;
     private final Scheduler loop;
     private final Mailbox toLoop;
     private final Mailbox toCore;
@@ -18,9 +19,14 @@ public final class LoopLink {
     private int unansweredTickCount;
 
     public LoopLink(Scheduler core, Scheduler loop) {
+        this.core = core;
         this.loop = loop;
         this.toLoop = new Mailbox(core, loop);
         this.toCore = new Mailbox(loop, core);
+    }
+
+    public Scheduler getCore() {
+        return core;
     }
 
     public Scheduler getLoop() {

@@ -154,6 +154,11 @@ public final class ShardProxy implements StateMachine {
         ledTerm = term;
         paused = false;
         boolean byTransfer = log.wasElectedByTransfer();
+        if (!byTransfer) {
+            // A failed node's shards arrive together, with the actions that waited for them, while the core thread
+            // commits for all.
+            link.getCore().expectBurst();
+        }
         postStatus();
         link.postToLoop(() -> loopLog.startLeadership(term, byTransfer));
         pauseIfRefused();
