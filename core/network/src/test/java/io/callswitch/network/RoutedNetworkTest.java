@@ -289,7 +289,6 @@ class RoutedNetworkTest {
         simulation.runFor(SECOND);
     }
 
-    /** Asserts that a and b receive every message that they send each other in the next {@code durationMicros}. */
     /** Delays the link by up to 900 ms, in steps that never leave it inactive. */
     private void growQueue(String senderId, String receiverId) {
         for (long delayMicros = 10_000; delayMicros <= 900_000; delayMicros += 10_000) {
@@ -299,6 +298,7 @@ class RoutedNetworkTest {
         }
     }
 
+    /** Asserts that a and b receive every message that they send each other in the next {@code durationMicros}. */
     private void assertLosslessFor(long durationMicros) {
         long startMicros = simulation.getNowMicros();
         simulation.runFor(durationMicros + 100_000);
