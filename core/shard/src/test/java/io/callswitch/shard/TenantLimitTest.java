@@ -80,6 +80,8 @@ class TenantLimitTest {
         CommandResult call = createCall(cluster.createOriginate()).awaitValue();
         answerLeg(call);
         String callId = call.getCallId();
+        String parkedCallId = "";
+        String parkedLegId = "";
         List<ErrorCode> errors = new ArrayList<>();
         for (int count = 0; count < 3; count++) {
             Command.Builder dial =
@@ -89,10 +91,18 @@ class TenantLimitTest {
             Response<CommandResult> split = cluster.sendCommandAs(
                     ACME, callId, cluster.createCommand(Command.Type.PARK).setLegId(dialed.getLegId()));
             errors.add(split.awaitError());
-            callId = errors.getLast() == null ? split.awaitValue().getSuccessors(1) : callId;
+            if (errors.getLast() == null) {
+                parkedCallId = split.awaitValue().getSuccessors(0);
+                parkedLegId = dialed.getLegId();
+                callId = split.awaitValue().getSuccessors(1);
+            }
         }
 
         assertThat(errors).containsExactly(null, null, ErrorCode.OVERLOADED);
+        Command.Builder transfer = cluster.createCommand(Command.Type.BLIND_TRANSFER)
+                .setLegId(parkedLegId)
+                .setQueue("sales");
+        cluster.sendCommandAs(ACME, parkedCallId, transfer).awaitValue();
     }
 
     @Test
@@ -291,6 +301,23 @@ class TenantLimitTest {
         assertThat(flood.refusals).hasSizeGreaterThan(9000);
         assertThat(other.refusals).isEmpty();
         assertThat(other.latencyMicros.getMax()).isLessThan(200_000);
+    }
+
+    @Test
+    void admitsBurstOfSmallTenantDuringSurgeOfAnother() {
+        setLimits(TenantRecord.newBuilder());
+        TestCluster.SWITCH_IDS.forEach(id -> cluster.getMachine(id).setSaturated(true));
+        RequestFlow flood = createCalls(ACME, 1000);
+        runFlows(2, createCalls(ACME, 100), createCalls(OTHER, 10));
+        cluster.network.setConditions(LinkConditions.createDefault().withDelay(30_000, 30_000));
+        runFlows(0.6, flood);
+
+        RequestFlow burst = createCalls(OTHER, 2000);
+        burst.sendRequests();
+        runFlows(1, flood);
+
+        assertThat(flood.refusals).isNotEmpty();
+        assertThat(burst.results).hasSize(20);
     }
 
     private void setLimits(TenantRecord.Builder limits) {

@@ -23,7 +23,9 @@ final class AdmissionQueue {
     /** There may be thousands of shares, so they are updated less often than the limit. */
     private static final double SHARE_INTERVAL_SECONDS = 0.2;
 
-    private static final double MIN_SHARE_RATE = 1;
+    private static final double MIN_SENDER_RATE = 1;
+    /** A small tenant's requests of a stall of 2 s arrive at once, and must fit in its reservation. */
+    private static final double MIN_TENANT_RATE = 10;
 
     private final RateLimit limit;
     private final Policy policy;
@@ -71,11 +73,12 @@ final class AdmissionQueue {
     }
 
     private abstract class Share {
-        final RateLimit reservation = new RateLimit(MIN_SHARE_RATE, SHARE_INTERVAL_SECONDS);
+        final RateLimit reservation;
         long surgeEndMicros = Long.MIN_VALUE;
         private double appliedFactor;
 
-        Share() {
+        Share(double minRate) {
+            reservation = new RateLimit(minRate, SHARE_INTERVAL_SECONDS);
             // A sender whose first traffic is a flood must not get that as its baseline.
             reservation.assumeFullHistory();
         }
@@ -105,6 +108,7 @@ final class AdmissionQueue {
         final ArrayDeque<Sender> waitingSenders = new ArrayDeque<>(0);
 
         Tenant(String id) {
+            super(MIN_TENANT_RATE);
             this.id = id;
         }
 
@@ -117,6 +121,10 @@ final class AdmissionQueue {
     private final class Sender extends Share {
         final WaitingAttempts attempts = policy.createQueue().get();
         long surgeStartMicros;
+
+        Sender() {
+            super(MIN_SENDER_RATE);
+        }
 
         @Override
         boolean hasWaiters() {

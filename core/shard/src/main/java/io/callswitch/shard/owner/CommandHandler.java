@@ -119,6 +119,10 @@ final class CommandHandler {
         boolean closesCall = Commands.isJoin(command) || Commands.isSplit(command);
         Problem refusal =
                 command.getType() == Command.Type.HANGUP ? null : quotas.checkCommand(task.getRequest(), closesCall);
+        // The split of a call with one leg adds no call.
+        if (refusal == null && Commands.isSplit(command) && call.getLegs().size() > 1) {
+            refusal = node.leases().checkSplit(task.getRequest());
+        }
         if (refusal != null) {
             task.onRefused(refusal);
             return;

@@ -1,6 +1,5 @@
 package io.callswitch.shard.owner.budget;
 
-import io.callswitch.calls.Commands;
 import io.callswitch.calls.WireCall;
 import io.callswitch.protocol.ErrorCode;
 import io.callswitch.protocol.InstanceKey;
@@ -79,8 +78,7 @@ public final class Quotas {
                         + " bytes of stored outcomes.");
             }
         }
-        Problem refusal = Commands.isSplit(request.getCommand()) ? node.leases().checkSplit(request) : null;
-        return refusal != null ? refusal : checkRequest(request, Level.REFUSES_COMMANDS);
+        return checkRequest(request, Level.REFUSES_COMMANDS);
     }
 
     /** An address with overdue outcomes accepts the command whose entry expires them. */
