@@ -86,8 +86,9 @@ test("shows an operator the calls of all tenants or of one, and a tenant only it
   await page.getByRole("link", { name: "Tenants" }).click();
   await page.getByRole("row").filter({ hasText: "globex" }).getByText("1,200").waitFor();
 
-  const tenantPage = await openConsole("/calls", globex.token);
+  const tenantPage = await openConsole("/", globex.token);
   await tenantPage.getByText("Showing 1 of 1,").waitFor();
   assert.ok(await tenantPage.getByRole("link", { name: globex.callId }).isVisible());
   assert.ok(await tenantPage.getByRole("combobox").isHidden());
+  assert.deepEqual(await tenantPage.getByRole("navigation").getByRole("link").allTextContents(), ["Calls", "History"]);
 });

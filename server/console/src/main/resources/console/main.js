@@ -54,7 +54,7 @@ function selectView(path, query) {
   if (path === "#/subscriptions") return createSubscriptionsView();
   if (path === "#/tenants") return createTenantsView();
   if (path === "#/history") return createHistoryView(query);
-  if (path !== "#/calls") return clusterView;
+  if (path !== "#/calls" && !tenantSelector.isTenantToken) return clusterView;
   const callId = query.get("id");
   return callId ? createCallView(callId) : createSearchView(query.get("search") ?? "");
 }

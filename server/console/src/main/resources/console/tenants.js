@@ -21,6 +21,9 @@ const COLUMNS = [
 export class TenantSelector {
   #select;
   #link;
+  #operatorLinks;
+  /** Whether the token belongs to a tenant other than `default`, and so sees nothing of the cluster's load. */
+  isTenantToken = false;
 
   /**
    * @param {HTMLElement} navigation
@@ -29,6 +32,7 @@ export class TenantSelector {
   constructor(navigation, onChanged) {
     this.#select = /** @type {HTMLSelectElement} */ (navigation.querySelector("select"));
     this.#link = /** @type {HTMLElement} */ (navigation.querySelector("[href='#/tenants']"));
+    this.#operatorLinks = navigation.querySelectorAll("[href='#/'], [href='#/subscriptions']");
     this.#select.addEventListener("change", () => {
       selectTenant(this.#select.value);
       onChanged();
@@ -42,6 +46,8 @@ export class TenantSelector {
     this.#select.hidden = this.#link.hidden = hidden;
     this.#select.replaceChildren(new Option("All tenants", "*"), ...tenants.map(({ id }) => new Option(id)));
     selectTenant(hidden ? "" : "*");
+    this.isTenantToken = tenants.length === 1 && tenants[0]?.id !== "default";
+    this.#operatorLinks.forEach((link) => link.toggleAttribute("hidden", this.isTenantToken));
   }
 }
 
