@@ -64,3 +64,38 @@ The required 6 s are missed, and these are worse than the 7.0 s above and the 8.
 
 A node that has run at the peak for 16 minutes was not measured. One with 15 minutes of short calls at 1,300 a second held 242 MB of snapshots and 609 MB of log.
 It restarted with no violation, but on a machine at a load average of 190, so its 39 s until the last shard and 95 s until the last command are no measurement.
+
+### From 10 s to under 6
+
+A trace of one crash showed 1,527 refusals of new calls, from 5.7 to 8.4 s, and commands that ended 2.6 s after the signals. Admission now gives a new owner a credit, which closed that gap.
+Twelve further crashes in two runs on 32 cores then compared options, one sample each. The first run's host was the noisier, and the state grows with each crash. Times are in seconds from the nodes' start.
+
+| Run | Options | Listening | Last shard owned | Commands recovered |
+| --- | --- | --- | --- | --- |
+| 1; 2 | None | 3.4; 3.0 | 7.2; 6.2 | 8.3; 7.1 |
+| 1 | A: an ahead-of-time cache | 2.3 | 4.3 | 5.9 |
+| 1 | W: no warm-up | 2.8 | 5.4 | 6.1 |
+| 2 | G: the full heap limit from the start | 2.6 | 5.5 | 6.6 |
+| 2 | F: followers replay 2.5 s after the leaders | 2.8 | 5.0 | 7.2 |
+| 1 | F and P: eight times the replay's reads and buffer | 3.3 | 5.8 | 9.7 |
+| 1 | C: six compiler threads | 3.7 | 7.0 | 8.4 |
+| 1 | No admission | 2.9 | 6.6 | 7.6 |
+| 2 | A, W, G, F and P | 2.1 | 3.3 | 4.7 |
+| 2 | Those and C; and also `-Xms32m` | 2.8; 2.3 | 4.6; 5.1 | 5.5; 6.1 |
+
+A, W and G are shipped. **Wrong guess:** that the replay's order or size mattered. F and P gave shards their owners sooner, but the waiting actions ended no sooner.
+
+- **The cache** is a step of the installation, since its training takes 15-20 s, which every build would pay. It also has every class that the warm-up does not reach.
+  JDK 25.0.3 gave no warning when a jar's time had changed, so the file's name has the build's checksum.
+- **The warm-up** is skipped only if no peer is warm. Postponing it while the node is busy was rejected: a load balancer would wait for readiness, and so keep the commands away.
+
+Three crashes with the shipped code recovered after 5.8, 5.8 and 5.9 s:
+
+| Until | Seconds | What runs |
+| --- | --- | --- |
+| `main` | 0.7-0.8 | The JVM commits its 2 GiB heap |
+| The configuration is read | 1.4 | Jackson, and the other libraries beside it |
+| The log is open; the node listens | 2.0-2.2; 2.2-2.6 | One thread verifies the log |
+| Witnesses have answered; all leaders are elected | 2.5-2.7; 2.8-2.9 | |
+| Half; all of the shards are owned | 3.3-4.1; 3.6-4.6 | Replay, beside the first shards' waiting actions |
+| The last late command | 5.7-5.8 | The backlog. The compilers are 55-85% busy, the core thread 60-80% and the loops about 50%. The generator is 0.8 s late at p99, so it may be the limit. |

@@ -77,3 +77,22 @@ A half-life of 20 s forgot a host's pauses within a minute, and one of minutes w
 - **Resending unconfirmed publications without a probe.** They are read from the log's cache, which is memory. Skipping the probe saves one round trip, but the intake answers each repeated entry with a resend request, so owner and leader would loop unless that changes too.
 - **Accepting input before a new owner's first commit.** That commit takes 8-20 ms in a process that has taken shards over before, and 75 ms in one that has not, so the cost is cold code and not rounds.
   Its profile is flat. Without the optimizing compiler's uncommon traps (`-XX:PerMethodTrapLimit=0 -XX:PerBytecodeTrapLimit=0`), the owners started 40 ms sooner, but the stall was the same: 348 against 350 ms.
+
+## A second trace
+
+It had the refusals of admission too. All runs had 0 violations.
+
+| Symptom | Cause | Change |
+| --- | --- | --- |
+| An isolation stalls 729 ms, with pre-votes after 321 ms and elections after 547 | An election needs both followers to time out, so the longer timeout decides. One follower had just been paused. | A follower that gets a pre-vote uses the shortest timeout. The next run had 590 ms. |
+| In central's flapping, shards elect after 480 ms and the feed after 905 | The same rule, after the east's flapping. Which sample had raised that timeout was not traced. | The same. A late heartbeat also counts only as much as the longest silence, and a timeout is at most 0.8 s. That stall fell from 1,450 to 1,171 ms. |
+| A kill stalls 346 and 348 ms, of which 110 pass between the elections and the owners' start | The takeover and the waiting actions run on the core thread, in code that was just deoptimized. The load policy moves them to other threads only after they are over. | Winning an election gives the loops their threads at once. |
+
+The last change was compared in pairs of runs on 16 cores each, with the ahead-of-time cache. On a noisy host, the stall was 614 ms without it and 414 with it.
+On a quieter one, it was 250 with it, and 261 without uncommon traps too, so those options are still not used.
+
+A profile of the takeover is flat: the new owners' constructors have 6% of the core thread's samples. Each survivor also loaded about 50 classes and lambdas, and both compilers were busy throughout.
+
+The stall of 1,483 ms in an isolation did not recur, before or after admission gave new owners a credit. Nor did the 3.0 s and 2.9 s of `site-loss`, so their causes are not proven.
+
+**Not changed.** Shards are placed in disjoint sets of three nodes, so a failed node's load goes to two others, in a cluster of any size. Wider sets would spread it, but add peers to every round.

@@ -102,3 +102,26 @@ state that nobody has applied. But the vote is a function of the state at the lo
 
 500 random seeds did not expose a follower that publishes before the owner's sync, since the owner must lose an unsynced entry while the only other copy is away.
 Each of the three bugs therefore has a scenario with fixed faults. So the random simulation is weak evidence for these paths.
+
+## Compression of long links
+
+Each entry crosses two long links in each of two logs: 1,730 bytes an event, and 1,900 with TLS on separate machines. A batch has only a few events, so each connection is one Zstandard stream
+(level 1, a window of 256 KiB, flushed with each batch). That also covers requests, joins, catch-up and snapshots, which a change of the entries' format would not. Independent frames were not measured.
+
+With TLS on one machine, `three-sites` then sent 797 bytes an event, below the goal of 1,000, with a p99 of 125 and 126 ms. Those runs took 9.7 and 9.9 server cores. Earlier ones without TLS took 5.1-5.2,
+and `site-loss` took 8.5 before and 9.3 after. No pair of runs differs in the compression alone, so its cost is not known.
+
+## A link that is short of bandwidth
+
+One run each of `three-sites` at `--scale 0.1 --nodes 3` on five busy cores, with the east-central link limited to 22 Mbit/s (scaled) for 25 s, about two thirds of its traffic. The limit slows clients too.
+
+| Slowest action that was scheduled in second, s | 0-4 | 4-8 | 8-12 | 12-16 | 16-20 | 20-24 |
+| --- | --- | --- | --- | --- | --- | --- |
+| Relays only for an inactive link | 9.0 | 5.5 | 9.8 | 7.9 | 4.1 | 3.5 |
+| Relays for a congested link too | 6.9 | 5.7 | 2.8 | 1.0 | 0.9 | 0.8 |
+
+A congested link keeps delivering, so pairs of nodes left it only by chance, and returned after a second, because an unused link answers promptly. A probe now times each busy distant link,
+and a route that left for congestion stays away for 20 s. Only a node of a third site may relay it.
+
+The first 8 s remain. The east's gateway was judged degraded within 2 s, and its consumers then used the same link to reach another. With all links of the west limited to 10 Mbit/s,
+before this change, its calls waited for the whole fault, and 56 groups elected new leaders. Its clients have no other path then.
