@@ -9,6 +9,7 @@ import java.util.List;
  * @param successors the calls that replaced that call, for {@link ErrorCode#CALL_SUPERSEDED}
  * @param retryAfterMillis how long a retry is pointless on every node, or 0
  * @param offsetLost for {@link ErrorCode#CURSOR_EXPIRED}, whether the offset is of another cluster or of lost events
+ * @param outcome that of {@code code}, unless the entry node has replaced it
  */
 public record Problem(
         ErrorCode code,
@@ -16,7 +17,22 @@ public record Problem(
         String callId,
         List<String> successors,
         int retryAfterMillis,
-        boolean offsetLost) {
+        boolean offsetLost,
+        ErrorCode.Outcome outcome) {
+    public Problem(
+            ErrorCode code,
+            String detail,
+            String callId,
+            List<String> successors,
+            int retryAfterMillis,
+            boolean offsetLost) {
+        this(code, detail, callId, successors, retryAfterMillis, offsetLost, code.getOutcome());
+    }
+
+    public Problem withOutcome(ErrorCode.Outcome newOutcome) {
+        return new Problem(code, detail, callId, successors, retryAfterMillis, offsetLost, newOutcome);
+    }
+
     public Problem(ErrorCode code, String detail, String callId, List<String> successors) {
         this(code, detail, callId, successors, 0, false);
     }

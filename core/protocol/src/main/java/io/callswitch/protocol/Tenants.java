@@ -52,6 +52,14 @@ public final class Tenants {
         return senderTenant.equals(tenant) || senderTenant.equals(ALL);
     }
 
+    /**
+     * Returns whether an error for {@code tenant} must not tell forgotten ids from unknown ones. A forgotten call has no tenant, so
+     * the difference would show when another tenant's call is forgotten.
+     */
+    public static boolean hidesForgottenCalls(String tenant, ClusterView cluster) {
+        return tenant.equals(DEFAULT) ? cluster.hasTenants() : !tenant.equals(ALL);
+    }
+
     /** Returns the tenant of the calls that a sender of {@code senderTenant} creates. */
     public static String selectCreationTenant(String senderTenant) {
         return senderTenant.equals(ALL) ? DEFAULT : senderTenant;

@@ -100,7 +100,22 @@ public final class CallRequests {
                 request.getApplicationKey(),
                 request.selectShard(cluster.getShardCount()),
                 reply -> LegacyWaitReporter.removeWait(((Reply.Succeeded) reply).result()),
-                callback);
+                Tenants.hidesForgottenCalls(request.getTenant(), cluster)
+                        ? result -> callback.accept(
+                                result instanceof Result.Failure<CommandResult>(Problem problem)
+                                                && RequestIds.parseTimeMicros(request.getCommand()
+                                                                .getRequestId())
+                                                        == RequestIds.NO_TIME
+                                        ? new Result.Failure<>(markIfForgettable(request.getTenant(), problem))
+                                        : result)
+                        : callback);
+    }
+
+    /** The owner hides whether an unknown call was forgotten, so a request that has no time may have run on it. */
+    private Problem markIfForgettable(String tenant, Problem problem) {
+        return problem.code() == ErrorCode.CALL_NOT_FOUND && Tenants.hidesForgottenCalls(tenant, cluster)
+                ? problem.withOutcome(ErrorCode.Outcome.EXPIRED)
+                : problem;
     }
 
     /** Applies a signal in its leg's current call. It succeeds once the signal is saved, also for a repeat. */
@@ -116,7 +131,8 @@ public final class CallRequests {
                 result -> callback.accept(
                         result instanceof Result.Failure<SignalAck>(Problem problem)
                                         && problem.code() == ErrorCode.CALL_NOT_FOUND
-                                ? new Result.Failure<>(Failures.createNotFound(signal.getCallId()))
+                                ? new Result.Failure<>(markIfForgettable(
+                                        Tenants.getTenant(application), Failures.createNotFound(signal.getCallId())))
                                 : result));
     }
 

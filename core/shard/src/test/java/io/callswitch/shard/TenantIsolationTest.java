@@ -73,6 +73,18 @@ class TenantIsolationTest {
     }
 
     @Test
+    void claimsNoRejectionToLateRetryOfOtherId() {
+        String callId = createCall(ACME).getCallId();
+        Command.Builder hangup = cluster.createCommand(Command.Type.HANGUP);
+        cluster.sendCommandAs(ACME, callId, hangup).awaitValue();
+        cluster.runFor(EXPIRY_MICROS);
+
+        assertThat(cluster.sendCommandAs(ACME, callId, hangup).awaitResult())
+                .extracting("problem.code", "problem.outcome")
+                .containsExactly(ErrorCode.CALL_NOT_FOUND, ErrorCode.Outcome.EXPIRED);
+    }
+
+    @Test
     void reportsExpiryIfOnlyTheDefaultTenantIsConfigured() {
         TestCluster.NODE_IDS.forEach(nodeId ->
                 cluster.getNode(nodeId).setTenants(Map.of(Tenants.DEFAULT, TenantRecord.getDefaultInstance())));

@@ -24,7 +24,7 @@ public final class ProblemJson {
         generator.writeNumberProperty("status", status);
         generator.writeStringProperty("detail", problem.detail());
         generator.writeStringProperty("code", Json.formatEnum(problem.code()));
-        generator.writeStringProperty("outcome", Json.formatEnum(problem.code().getOutcome()));
+        generator.writeStringProperty("outcome", Json.formatEnum(problem.outcome()));
         if (!problem.callId().isEmpty()) {
             generator.writeStringProperty("call_id", problem.callId());
         }

@@ -238,12 +238,8 @@ public final class Proposer implements CallContext {
                 && (startedConference || !isKnown(call) || isOfAnotherTenant(tenant, targetId));
     }
 
-    /**
-     * Returns whether an error for {@code tenant} must not tell forgotten ids from unknown ones. A forgotten call has no tenant, so
-     * the difference would show when another tenant's call is forgotten.
-     */
     public boolean hidesForgottenCalls(String tenant) {
-        return tenant.equals(Tenants.DEFAULT) ? node.cluster().hasTenants() : !tenant.equals(Tenants.ALL);
+        return Tenants.hidesForgottenCalls(tenant, node.cluster());
     }
 
     /**
