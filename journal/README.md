@@ -12,6 +12,8 @@ the code and names the tests of its time; [the manual](../README.md#documentatio
 [distance-from-the-floor](decisions/distance-from-the-floor.md),
 [scale](decisions/scale.md),
 [separate-machines](decisions/separate-machines.md),
+[ten-times-the-size](decisions/ten-times-the-size.md),
+[starved-hosts](decisions/starved-hosts.md),
 [ablations](decisions/ablations.md),
 [peer-tuning](decisions/peer-tuning.md),
 [faults-on-separate-machines](decisions/faults-on-separate-machines.md),
@@ -84,6 +86,7 @@ the code and names the tests of its time; [the manual](../README.md#documentatio
 [feed-rounds](decisions/feed-rounds.md),
 [feed-leader](decisions/feed-leader.md),
 [feed-replication](decisions/feed-replication.md),
+[slow-relays](decisions/slow-relays.md),
 [feed-stage](decisions/feed-stage.md),
 [feed-storage](decisions/feed-storage.md),
 [feed-throughput](decisions/feed-throughput.md),

@@ -19,7 +19,7 @@ Learners now send two copies instead of one, so 12 gateways are two hops from a 
 
 | | Before | After |
 | --- | --- | --- |
-| Simulation: a paused relay's learners are up to date after | 450 ms | 100 ms |
+| Simulation: a paused relay's learners are up to date after | 450 ms, the test's bound | 100 ms |
 | Simulation: a relay that pauses for 90 ms every 2 s delays them | Every time, by the old thresholds | Once |
 | Separate machines, 250,000 events/s: until a gateway has the event, p50 / p99, ms | 39 / 214 | 21 / 71 |
 | Copies from the leader, and from a follower, with a gateway at 50% steal time | | 2 and 2 |
@@ -32,4 +32,6 @@ On a set with a follower at 48% steal time, that follower relayed nothing, and g
 
 - With 250 ms on every hop, a relay needed longer to start than the timeout for a cut link. Two such timeouts put six learners on the leader. The second timeout is now four times as long.
 - In the same test each relay in turn looked slower than the leaves, which nobody blames. The swaps' repeated entries added over a quarter to the voters' traffic, so swaps have a token bucket.
+- A swap chose its leaf by score alone, and lags above 0.64 s looked equal. With 24 saturated gateways, leaves that were seconds behind became relays. All gateways but one were then 2-4 s behind a feed that kept its rate.
+  A leaf must now be within 0.2 s of the relay that it replaces. A relay also served a late learner at only 31 MB/s, one read of 256 KiB at a time, and now reads 1 MiB. **Whether these two changes removed that lag was not measured.**
 - With 4,000 streams on each gateway, a hop takes about 12 ms instead of 3, probably in the queue of the machine's tunnel. That delay is the same everywhere, so no swap removes it.

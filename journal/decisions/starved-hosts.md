@@ -21,9 +21,9 @@ Steal time alone moves nothing: it lowers the delay that counts as slow to 50 ms
 
 Both runs used the same 32 switch nodes and 12 gateways, minutes apart. The second also has other commits, so the figures do not isolate this one.
 
-| | Mean delay, 300 s | Steal time, 420 s |
+| | Mean delay, 5 minutes | Steal time |
 | --- | --- | --- |
-| The most refusals on one switch node, a second | 27,600 | 229 |
-| The longest wait of a new call | The timeout of 120 s | Not seen in the per-second maxima that were read |
+| The most refusals on one switch node | 27,600 a second, for 30 s | 13,764 in 20 minutes |
+| The longest latency on a generator whose streams kept up | The timeout of 120 s | 8-10 s |
 
-In the second run, a node was degraded about every 12 s, and none caused an election.
+In the second run, a node was degraded about every 12 s. Its 20 minutes had 487 handoffs and 6 elections.
