@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -28,7 +29,13 @@ class AdmissionTest {
 
     private final TestCluster cluster = RequestFlow.createWarmCluster(TARGET_DELAY_MICROS);
 
+    private final List<RequestFlow> flows = new ArrayList<>();
     private long backlogMicros;
+
+    @AfterEach
+    void verifyThatOnlyAdmissionFailedRequests() {
+        assertThat(flows).allSatisfy(flow -> assertThat(flow.errors).isEmpty());
+    }
 
     @Test
     void admitsStepOfTenTimesTheRateWhileCommitsArePrompt() {
@@ -38,6 +45,7 @@ class AdmissionTest {
         runFlows(1, step);
 
         assertThat(step.refusals).isEmpty();
+        assertThat(step.results).hasSizeGreaterThan(1900);
         assertThat(step.latencyMicros.getMax()).isLessThan(100_000);
     }
 
@@ -111,6 +119,8 @@ class AdmissionTest {
             }
             runFlows(0.01, crm);
         }
+        Response<CommandResult> hangup =
+                cluster.sendCommandAs("flood", floodedId, cluster.createCommand(Command.Type.HANGUP));
         runFlows(1, crm);
 
         assertThat(flood.getLast().isDone()).isFalse();
@@ -123,6 +133,7 @@ class AdmissionTest {
                         .map(response -> response.awaitValue().getSequence())
                         .toList())
                 .isSorted();
+        hangup.awaitValue();
     }
 
     @Test
@@ -204,7 +215,7 @@ class AdmissionTest {
         RequestFlow flood = createUpdates("flood-1", floodedId, 1000);
         runFlows(3, crm, flood, createUpdates("flood-2", floodedId, 1000), createUpdates("flood-3", floodedId, 1000));
 
-        assertThat(flood.results).hasSizeLessThan(1500);
+        assertThat(flood.results).hasSizeBetween(100, 1500);
         assertThat(crm.refusals).isEmpty();
         assertThat(crm.latencyMicros.getMax()).isLessThan(4 * 60_000 + 50_000);
     }
@@ -250,6 +261,7 @@ class AdmissionTest {
         TestCluster.NODE_IDS.forEach(id -> cluster.getMachine(id).resume());
         cluster.runFor(SECOND);
 
+        assertThat(countQueuedRequests("flood")).isPositive();
         assertThat(cluster.getCounter("call_requests_shed")).isZero();
         assertThat(crm.latencyMicros.getCount()).isEqualTo(10);
     }
@@ -324,13 +336,13 @@ class AdmissionTest {
     private RequestFlow runAgainstCapacity(TestCluster target, List<String> liveCallIds, int capacity, int seconds) {
         var surge = new RequestFlow(target, "router", "", 5000, target::createOriginate);
         // Live calls keep the delay's samples coming while no new call is admitted.
-        RequestFlow[] flows = Stream.concat(
+        RequestFlow[] traffic = Stream.concat(
                         Stream.of(surge),
                         liveCallIds.stream().map(id -> new RequestFlow(target, "crm", id, 50, target::createUpdate)))
                 .toArray(RequestFlow[]::new);
         for (long step = 0; step < seconds * SECOND / RequestFlow.STEP_MICROS; step++) {
             long entryCount = target.getCounter("shard_entries");
-            runFlows(0.01, flows);
+            runFlows(0.01, traffic);
             long workMicros =
                     (target.getCounter("shard_entries") - entryCount) * SECOND / (capacity + 50L * liveCallIds.size());
             backlogMicros = Math.max(0, backlogMicros + workMicros - RequestFlow.STEP_MICROS);
@@ -349,10 +361,12 @@ class AdmissionTest {
     }
 
     private RequestFlow createCalls(String application, int rate) {
-        return new RequestFlow(cluster, application, "", rate, cluster::createOriginate);
+        flows.add(new RequestFlow(cluster, application, "", rate, cluster::createOriginate));
+        return flows.getLast();
     }
 
     private RequestFlow createUpdates(String application, String callId, int rate) {
-        return new RequestFlow(cluster, application, callId, rate, cluster::createUpdate);
+        flows.add(new RequestFlow(cluster, application, callId, rate, cluster::createUpdate));
+        return flows.getLast();
     }
 }

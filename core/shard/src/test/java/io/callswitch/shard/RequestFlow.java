@@ -22,6 +22,9 @@ final class RequestFlow {
     /** The failures with the code {@code overloaded}. */
     final List<Problem> refusals = new ArrayList<>();
 
+    /** Every other failure. */
+    final List<Problem> errors = new ArrayList<>();
+
     final List<CommandResult> results = new ArrayList<>();
     /** Of the requests that succeeded, from their first attempt. */
     final LongSummaryStatistics latencyMicros = new LongSummaryStatistics();
@@ -111,6 +114,8 @@ final class RequestFlow {
                 cluster.simulation.schedule(
                         problem.retryAfterMillis() * 1000L + jitterMicros, () -> sendRequest(command, startMicros));
             }
+        } else if (result instanceof Result.Failure<CommandResult>(Problem problem)) {
+            errors.add(problem);
         }
     }
 }

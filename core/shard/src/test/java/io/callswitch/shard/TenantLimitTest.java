@@ -320,6 +320,25 @@ class TenantLimitTest {
         assertThat(burst.results).hasSize(20);
     }
 
+    @Test
+    void keepsTheFloorOfTenantWhoseQueueFillsDuringSurgeOfAnother() {
+        setLimits(TenantRecord.newBuilder());
+        runFlows(20, createCalls(OTHER, 500));
+        TestCluster.SWITCH_IDS.forEach(id -> cluster.getMachine(id).setSaturated(true));
+        cluster.network.setConditions(LinkConditions.createDefault().withDelay(6000, 6000));
+        RequestFlow flood = createCalls(ACME, 4000);
+        runFlows(1, flood, createCalls(OTHER, 500));
+        runFlows(0.02, flood, createCalls(OTHER, 25_000));
+        runFlows(1, flood, createCalls(OTHER, 500));
+
+        RequestFlow other = createCalls(OTHER, 500);
+        runFlows(2, flood, other);
+
+        assertThat(flood.refusals).hasSizeGreaterThan(10_000);
+        assertThat(other.refusals).isEmpty();
+        assertThat(other.results).hasSizeGreaterThan(950);
+    }
+
     private void setLimits(TenantRecord.Builder limits) {
         Map<String, TenantRecord> tenants = new TreeMap<>(Map.of(
                 Tenants.DEFAULT,

@@ -2,6 +2,7 @@ package io.callswitch.shard.admission;
 
 import io.callswitch.protocol.ErrorCode;
 import io.callswitch.protocol.Problem;
+import io.callswitch.protocol.proto.Command;
 import io.callswitch.shard.routing.Attempt;
 import io.callswitch.shard.routing.ShardRequest;
 import java.util.ArrayDeque;
@@ -38,6 +39,7 @@ final class AdmissionQueue {
 
     private double shareIntervalSeconds;
     private Floors floors = new Floors(0, 0);
+    private @Nullable String firstSurgingTenantId;
     private long overflowCount;
     private long surgeEndMicros = Long.MIN_VALUE;
 
@@ -86,15 +88,19 @@ final class AdmissionQueue {
         abstract boolean hasWaiters();
 
         boolean hasReservedToken(long nowMicros) {
-            if (policy.hasReservations() && appliedFactor != getFloorFactor(surgeEndMicros, nowMicros)) {
+            if (policy.hasReservations() && appliedFactor != getFloorFactor(hasSurgeFloor(nowMicros))) {
                 updateReservation(nowMicros);
             }
             return appliedFactor > 0 && reservation.hasToken(nowMicros);
         }
 
         void updateReservation(long nowMicros) {
-            appliedFactor = policy.hasReservations() ? getFloorFactor(surgeEndMicros, nowMicros) : 0;
+            appliedFactor = policy.hasReservations() ? getFloorFactor(hasSurgeFloor(nowMicros)) : 0;
             reservation.updateRate(/* factor= */ 0, appliedFactor, nowMicros);
+        }
+
+        boolean hasSurgeFloor(long nowMicros) {
+            return nowMicros < surgeEndMicros;
         }
 
         boolean isLimited(long nowMicros) {
@@ -115,6 +121,12 @@ final class AdmissionQueue {
         @Override
         boolean hasWaiters() {
             return !waitingSenders.isEmpty();
+        }
+
+        /** The stall that one tenant's surge causes also fills the others' queues, and their retries would then keep them filled. */
+        @Override
+        boolean hasSurgeFloor(long nowMicros) {
+            return id.equals(firstSurgingTenantId) && super.hasSurgeFloor(nowMicros);
         }
     }
 
@@ -148,7 +160,7 @@ final class AdmissionQueue {
     /** {@code factor} multiplies the recent rate; see {@link RateLimit#computeFactor}. */
     void updateRate(double factor, Floors newFloors, long nowMicros) {
         floors = newFloors;
-        limit.updateRate(factor, getFloorFactor(surgeEndMicros, nowMicros), nowMicros);
+        limit.updateRate(factor, getFloorFactor(hasSurge(nowMicros)), nowMicros);
     }
 
     /** Returns whether an attempt with the key of {@code request} waits. */
@@ -183,7 +195,7 @@ final class AdmissionQueue {
                 || (!sender.hasWaiters() && sender.hasReservedToken(nowMicros));
         if (hasToken && stage.checkQuota(tenant.id, nowMicros) == null) {
             runAttempt(tenant, sender, attempt, nowMicros);
-        } else if (sender.attempts.getLength() >= maxLength) {
+        } else if (sender.attempts.getLength() >= getMaxLength(attempt.getRequest())) {
             overflowCount++;
             attempt.sendFailure(new Problem(
                     ErrorCode.OVERLOADED,
@@ -216,6 +228,10 @@ final class AdmissionQueue {
             Problem quotaRefusal = stage.checkQuota(tenant.id, nowMicros);
             limited |= quotaRefusal == null;
             if (checkTimeouts(tenant, quotaRefusal, nowMicros) && quotaRefusal == null) {
+                Tenant first = tenants.get(firstSurgingTenantId);
+                if (first == null || !first.hasSurgeFloor(nowMicros)) {
+                    firstSurgingTenantId = tenant.id;
+                }
                 surgeEndMicros = nowMicros + policy.surgeMicros();
             }
         }
@@ -230,8 +246,8 @@ final class AdmissionQueue {
         }
     }
 
-    private double getFloorFactor(long endMicros, long nowMicros) {
-        return nowMicros < endMicros ? floors.surgeFactor() : floors.usualFactor();
+    private double getFloorFactor(boolean surging) {
+        return surging ? floors.surgeFactor() : floors.usualFactor();
     }
 
     private @Nullable Sender findWaitingSender(ShardRequest request) {
@@ -239,6 +255,11 @@ final class AdmissionQueue {
         Sender sender =
                 tenant == null ? null : tenant.senders.get(policy.getKey().apply(request));
         return sender != null && sender.hasWaiters() ? sender : null;
+    }
+
+    /** A hangup lowers the load, so it has room that no other request takes. */
+    private int getMaxLength(ShardRequest request) {
+        return request.getCommand().getType() == Command.Type.HANGUP ? 2 * maxLength : maxLength;
     }
 
     private Tenant obtainTenant(String id) {
