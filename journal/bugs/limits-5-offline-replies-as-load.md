@@ -6,4 +6,5 @@
 - **Fix:** Admission reads a histogram that omits those replies.
   An owner's reply also states how long the command waited for a join lock or a trunk, and admission subtracts that time.
   A rejection after such a wait still counts.
-- **Test:** `CommandLatenciesTest` and `PartialPartitionTest.reportsHowLongCommandWaitedForUnreachableTrunk`
+- **Since:** Admission measures only commits.
+- **Test:** `AdmissionFaultTest`

@@ -1,5 +1,7 @@
 # Admission at each owner
 
+[Backpressure and floors](backpressure-and-floors.md) has since changed the refusal of commands, the targets and the floors.
+
 **Problem.** The [earlier admission](admission.md) had seven modes, no limit until the cluster was congested, and reports from every node to every other. On real
 processes `overload` had a p99 of 2 to 5 s and delivered 0.26 to 0.44 of its capacity. On 96 nodes, a few slow hosts kept all of them refusing.
 
