@@ -37,5 +37,5 @@ again.
 
 ## No zeros ahead of large batches
 
-At 200,000 events/s, each switch node's log grows by about 80 MB/s until its snapshots free the first segments, and the zeros doubled that on a disk that six nodes shared. They save a fixed 0.2-0.3 ms of a sync,
+At 200,000 events/s, each switch node's log grows by about 80 MB/s until its snapshots free the first segments, and the zeros doubled that on a disk that six nodes shared. They save a fixed 0.3-0.5 ms of a sync,
 which matters little to a batch of 2 MB. So after a segment whose batches averaged 256 KiB, a new spare gets only that many zeros, and grows. This follows from counting bytes; **its gain was not measured**.
