@@ -4,7 +4,8 @@
 On a new virtual machine, whose host also has to supply that page, each 4 KiB took about 20 µs. The nodes had up to 300,000 page faults a second, and the machine spent up to 9.4 cores in the kernel instead of 3.5.
 A quarter of the shard loops' samples were in array allocations. The grown part of the heap also had no huge pages.
 
-**Result.** The nodes now have under 10,000 page faults a second in most samples, and half of the RSS. **The gain in rate is not isolated**: the three builds ran on three machines, of which only the first had all its CPU time.
+**Result.** The switch nodes now have under 10,000 page faults a second in most samples. The work has moved to a background thread, which took up to 0.9 cores on each node while a backlog made the heap grow.
+**No gain in rate is shown**: the builds ran on different machines, and [none carried 200,000 events/s](profile-of-one-machine.md#200000-eventss).
 
 ## Measurements
 
@@ -16,6 +17,7 @@ A quarter of the shard loops' samples were in array allocations. The grown part 
 | A; 0 | Parallel, a fixed 8 GiB in huge pages, on memory that the previous run had used | 160-203 | 0-6 | Not separated | 20 |
 | B; 1-4 | At most 2 GiB of headroom, prepared, with `overload_delay=200ms` | 82-156 | 3-37 | **1.7-5.3** | 21 |
 | C; 9-14 | The same, and more while cycles are long | 48-90 | 0-8 | 0-0.6 | 15 |
+| D; under 1 | The same | 129-168 | 1-30, median 8 | 0.4-1.1 | 24-26 |
 
 A process that only allocates 500 MB/s grew from 256 MiB to 2 GiB. Its allocating thread had 373,000 page faults with a quarter of the growth prepared, and 58,000 with all of it, most of them before the growth.
 

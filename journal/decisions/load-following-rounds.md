@@ -33,4 +33,4 @@ near the 85% at which the interval doubles.
 
 On 24 switch nodes a round of 3 ms has three events, and costs each node a sync and about seven messages. A profile at that load found nothing else to remove: sockets and waits are 21% of the `core` thread,
 the sync 11%, and no Java method has 1%. Each action costs several times as much as at a high rate, because its code and data have left the caches. So the limit for 3 ms fell from 36 nodes to 18.
-Its own gain is that of the two runs above, 13.9 to 12.2 cores. [Separate machines](separate-machines.md) has the later runs.
+Its own gain is that of the two runs above, 13.9 to 12.2 cores. Later, on other [machines](separate-machines.md), the new default had a median of 18.1 ms on 11.4 cores, and a second run took 11.9. **The limit of 11 cores is still missed.**
