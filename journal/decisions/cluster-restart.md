@@ -99,3 +99,6 @@ Three crashes with the shipped code recovered after 5.8, 5.8 and 5.9 s:
 | Witnesses have answered; all leaders are elected | 2.5-2.7; 2.8-2.9 | |
 | Half; all of the shards are owned | 3.3-4.1; 3.6-4.6 | Replay, beside the first shards' waiting actions |
 | The last late command | 5.7-5.8 | The backlog. The compilers are 55-85% busy, the core thread 60-80% and the loops about 50%. The generator is 0.8 s late at p99, so it may be the limit. |
+
+To approach the state of a long run, one run offered 7,500 short calls a second for 85 s, about as many as 15 minutes of the peak have, but with far fewer commands. The admitted calls and the snapshots' sizes were not recorded.
+A killed switch node then listened after 2.4 s, had caught up after 4.5, and had its shards back after 10.7-15.8, since their return is paced. A crash of all nodes recovered after 5.6 s.

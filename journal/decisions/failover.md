@@ -95,4 +95,12 @@ A profile of the takeover is flat: the new owners' constructors have 6% of the c
 
 The stall of 1,483 ms in an isolation did not recur, before or after admission gave new owners a credit. Nor did the 3.0 s and 2.9 s of `site-loss`, so their causes are not proven.
 
+### What is still missed
+
+| Miss | Evidence |
+| --- | --- |
+| `node-failure` on the final code, on a host that withheld about 30% | Kills stalled 664 and 553 ms, and a switch node's isolation 676. Its 196 elections fit the six faults. There is no run of the final code on a quiet host. |
+| A switch node's kill at its best, 250 ms | Sockets close after 36 ms, leaders are elected after 80 and own their shards after 110-147, the feed asks for resends until 162, and the waiting actions need the remaining 90. |
+| The p99 while central flaps: 459, and 324 in a traced run | The east had flapped just before. Its 15 s ended during central's fault, so 39 shards returned to it from 5.8 s on. With only the 70 ms link left, those handoffs delayed their actions by 0.7-1.1 s. The run with 248 was traced only in its cuts. Holding back returns while a group's third voter is unreachable or flapping was not tried. |
+
 **Not changed.** Shards are placed in disjoint sets of three nodes, so a failed node's load goes to two others, in a cluster of any size. Wider sets would spread it, but add peers to every round.
