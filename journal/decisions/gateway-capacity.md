@@ -56,6 +56,14 @@ A gateway with too little CPU time even to follow the feed still closes its stre
 
 A model of each gateway's spare capacity was rejected. A delivery thread is 65% busy long before its limit, so a linear one would forbid evacuations that succeed.
 
+## A likely cost: short lags
+
+`short-lag` had taken 0.7-0.8 s. With all of these changes, two runs on 20 cores took 2.0 and 21.4 s, beside another workload, and the host withheld 35% of the machine in the second. No comparison was made on one host.
+
+By calculation, the sweep's larger share does not apply to the first run: one reader is minor beside 100 that are 90 s behind only from a lag of about 7 s. A starved reader reaches that lag, and then gets
+an eighth of the time instead of a third, which probably made the second run worse. To try: never treat the nearest group as minor while its lag is under a quarter of the sweep's. The limit on helpers, and the larger
+steps of lagging groups, are the suspects for the first run.
+
 ## Balance
 
 On separate machines, a step of the rate made the balancer move 400 streams of each gateway, which were then up to 2.5 s late. Each moved stream scans what it has missed, so the interval between moves now
