@@ -44,6 +44,9 @@ The later changes were measured only together. A second set of runs was void, be
 
 ## Open
 
+- **`noisy-tenant` misses its limits.** After the fix of the floor, two runs had 17,358 and 158,192 refusals of the other tenant, and p99s of 1.1 and 14.8 s. The second had 390 elections.
+  Whether that fix helps or worsens it is unknown. In the surge's first second, the compilers took 1.7 to 2.7 of the 4 cores, and commits 180 to 480 ms. The same surge within one tenant had 0.8 cores and 48 ms,
+  so the first traffic of a named tenant, or its request quota, probably invalidates compiled code. The credits of 390 new owners may then have kept the collapse going.
 - The p99 has no margin on 4 shared cores, and misses at 1.5 times the capacity. The delay still settles at 20 to 30 ms. `overload_delay: 9ms` and a surge floor of 1 time the baseline are the next things to try.
 - A flood's first second passes before any limit binds, because a limit of actions may rise fourfold in 0.25 s. A window that starts small would bound it.
 - The warm-up runs no refusal, no queue and no tenant, so their code is compiled when the cores are scarcest.
