@@ -14,3 +14,14 @@
 | A `bridge` gets no final result | 307883 | A link between sites was limited to 15 kB/s for good, and resends of the join filled it. | A join backs off its prepares. |
 
 Of 2,500 later seeds, one failed in the checker: it required a correction where a ring timeout had preceded a join, which makes the estimate final. The phone had rung after that deadline, so its bill hid it.
+
+## Still open: 6 of 20,000
+
+`./callswitch simulate --seed 600000 --runs 20000` at 997bda8d. None is diagnosed.
+
+| Failure | Seeds | Seen so far |
+| --- | --- | --- |
+| A needless estimate | 608373, 608477 | In the first, a phone's own hangup is marked as an estimate, and corrected to the same figures 5 ms later. |
+| A correction is missing | 610401, 610610 | In the second, the leg was dialed after its call's overdue `max_duration_ms`. |
+| A correction ends after its phone's hangup | 616160 | |
+| An `attended_transfer` gets no final result | 615107 | Seed 1014 failed likewise at c3426a99. |

@@ -82,7 +82,7 @@ export class ActionRules {
     const operation = this.getOperation(key);
     operation.startMs = Math.min(operation.startMs, startMs);
     operation.isAlwaysRefused &&= reply?.body.outcome === "refused";
-    if (reply?.body.code === "request_expired" && endMs - operation.startMs < OUTCOME_LIFETIME_MS) {
+    if (reply?.body.outcome === "expired" && reply.status !== 404 && endMs - operation.startMs < OUTCOME_LIFETIME_MS) {
       this.violations.add("same_outcome", `${key} expired ${endMs - operation.startMs} ms after its first attempt`);
     }
     if (reply === undefined || !isFinal(reply)) return;
