@@ -321,6 +321,9 @@ test("a BYE during a slow handoff ends the leg with its own time and cause", asy
 });
 
 test("a drain moves every established dialog to another instance, and changes no bill", async () => {
+  // A malformed INVITE can create its call after that test's cleanup. It would ring until the drain's timeout.
+  const { calls } = await client.getSnapshot();
+  await Promise.allSettled(calls.map(({ call_id }) => client.sendCommand(call_id, { type: "hangup" })));
   const { caller, agent, leg_id, agentLegId } = await connectCall("114");
   const ended = await answerInboundCall("115");
   const ringing = peer.createDialog(adapterPort, "116");
