@@ -126,6 +126,33 @@ class BillCorrectionsTest extends CallFixture {
     }
 
     @Test
+    void keepsAppliedHangupThatPrecedesTheJoinAndFollowsTheUndeliveredHangup() {
+        String caller = createCaller();
+        String agent = answerLeg(createAgent("a"));
+        cutOff(caller);
+        addSignal(caller, Signal.Type.HANGUP, 4);
+        advanceTo(9);
+        joinCalls(agent, "'bridge'", caller);
+        advanceTo(10);
+        sendSignalAt(agent, "'hangup'", -3_000);
+
+        assertThat(correctBills()).isEqualTo(Map.of(caller, "hangup phone 4000", agent, "hangup phone 7000"));
+    }
+
+    @Test
+    void billsLegDialedAfterOverdueDeadlineWithoutEstimate() {
+        String caller = answerLeg(createLeg("'incoming','to':'800','max_duration_ms':2500"));
+        cutOff(caller);
+        advanceTo(9);
+        dialAgent(caller, "a");
+        advanceTo(12);
+        node.commitTransition(
+                CallEngine.expireTimers(node.getCall(getPosition(caller).callId()), node, _ -> true));
+
+        assertThat(node.findValues("leg.hangup", "/data/estimated")).containsExactly("false", "false");
+    }
+
+    @Test
     void givesEachCorrectionAClosedCallAndTheValuesOfItsHangup() {
         String caller = answerLeg(createLeg("'incoming','to':'800','queue':'sales'"));
         answerLeg(dialAgent(caller, "a"));

@@ -11,6 +11,7 @@ import io.callswitch.calls.WireLeg;
 import io.callswitch.calls.hangup.EndTime;
 import io.callswitch.calls.hangup.Hangups;
 import io.callswitch.calls.signal.SignalResult;
+import io.callswitch.protocol.proto.Bill;
 import io.callswitch.protocol.proto.CallState;
 import io.callswitch.protocol.proto.Estimate;
 import io.callswitch.protocol.proto.Event;
@@ -42,6 +43,9 @@ final class ActionReplay implements CallContext {
 
     /** The recorded signals that have not run, except those that wait for the signals of other legs. */
     private final Map<String, Queue<Signal>> pendingSignalsByLegId = new HashMap<>();
+
+    /** The time of the phone's hangup that the action applied, which no record repeats. */
+    private final Map<String, Long> appliedHangupMicrosByLegId = new HashMap<>();
 
     private WireCall call;
 
@@ -90,7 +94,9 @@ final class ActionReplay implements CallContext {
     @Override
     public boolean hasPendingHangup(WireLeg leg, long timeMicros) {
         Signal next = findNextSignal(leg.getLegId());
-        return next != null && next.getType() == Signal.Type.HANGUP && next.getOccurredAtMicros() < timeMicros;
+        return next == null
+                ? appliedHangupMicrosByLegId.getOrDefault(leg.getLegId(), Long.MAX_VALUE) < timeMicros
+                : next.getType() == Signal.Type.HANGUP && next.getOccurredAtMicros() < timeMicros;
     }
 
     @Override
@@ -133,6 +139,9 @@ final class ActionReplay implements CallContext {
         long endMicros = ending.getReason() == Reason.TRUNK_LOST
                 ? Math.max(timeMicros, legRecord.getReleasedAtMicros())
                 : ending.getCauseMicros();
+        if (ending.getHungUpBy() == Bill.Initiator.PHONE) {
+            appliedHangupMicrosByLegId.put(legId, endMicros);
+        }
         steps.add(new Step(endMicros, () -> endLeg(legId, ending, endMicros)));
     }
 

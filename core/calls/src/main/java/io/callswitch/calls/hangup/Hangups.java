@@ -57,10 +57,13 @@ public final class Hangups {
         }
         Playbacks.finishPlaybacks(editor, leg.getLegId(), Reason.HANGUP);
         boolean released = ending.initiator() != Initiator.PHONE;
+        // A leg whose set-up follows the cause of its release ends at that set-up, whatever occurred after the cause.
+        long decidedMicros = ending.time().micros() <= leg.getLastSetUpMicros()
+                ? Math.min(ending.time().micros(), editor.getReleaseCause().micros())
+                : ending.time().micros();
         boolean estimated = ending.time().estimated()
                 || Holds.isSumEstimated(leg, ending.time().micros())
-                || (Releases.isReleasable(editor.getCall(), leg)
-                        && editor.isEstimatedThrough(ending.time().micros()));
+                || (Releases.isReleasable(editor.getCall(), leg) && editor.isEstimatedThrough(decidedMicros));
         if (estimated) {
             editor.recordEstimate(leg, ending.time());
         }
