@@ -13,6 +13,7 @@ import io.callswitch.protocol.proto.EventType;
 import io.callswitch.protocol.proto.Signal;
 import io.callswitch.protocol.proto.TrunkMessage;
 import io.callswitch.simulation.cluster.SimulatedNode;
+import io.callswitch.testkit.MessageInterceptor;
 import java.util.ArrayList;
 import java.util.List;
 import org.assertj.core.groups.Tuple;
@@ -83,6 +84,27 @@ class CorrectionScenariosTest {
         runSeconds(3);
 
         assertThat(listBills(EventType.BILL_CORRECTED)).containsExactly(tuple(agent.getLegId(), Reason.HANGUP, 10L));
+    }
+
+    @Test
+    void givesHangupItsOwnWaitAfterThatOfCommandHasTimedOut() {
+        CommandResult caller = originateCall("talk-6000");
+        scenario.sendCommand(caller.getCallId(), "{'type':'dial','to':'100'}");
+        runSeconds(1);
+        MessageInterceptor reportLoss = envelope -> !(envelope.message() instanceof TrunkMessage message)
+                || message.getProgressReportsCount() == 0
+                || !message.getSignalsList().isEmpty();
+        scenario.simulation.getNetwork().addInterceptor(reportLoss);
+        runSeconds(1);
+        scenario.sendCommand(caller.getCallId(), "{'type':'enqueue','queue':'sales'}");
+        runSeconds(2);
+
+        scenario.simulation.getNetwork().removeInterceptor(reportLoss);
+        runSeconds(2);
+
+        assertThat(scenario.getEvents(EventType.LEG_HANGUP))
+                .extracting(event -> event.getBill().getEstimated())
+                .containsExactly(false, false);
     }
 
     @Test

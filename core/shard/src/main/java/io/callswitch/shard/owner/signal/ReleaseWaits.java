@@ -21,6 +21,7 @@ import io.callswitch.shard.owner.task.TaskQueue;
 import io.callswitch.shard.routing.ShardRequest;
 import io.callswitch.shard.trunk.TrunkEndpoint;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -96,6 +97,7 @@ public final class ReleaseWaits {
         if (wait != null && legs.isEmpty()) {
             // The trunk has answered, so the next task gets a whole timeout.
             wait.waitedMicros = 0;
+            wait.signalStartMicrosByLegId.clear();
         }
         return waitForSignals(addressed, legs, request.getRequest(), task);
     }
@@ -132,7 +134,11 @@ public final class ReleaseWaits {
         }
         Wait wait = waitsByCallId.computeIfAbsent(call.getCallId(), _ -> new Wait());
         wait.idleMicros = 0;
-        if (wait.waitedMicros >= TrunkEndpoint.REACHABILITY_TIMEOUT_MICROS) {
+        long startMicros = request.hasSignal()
+                ? wait.signalStartMicrosByLegId.computeIfAbsent(
+                        request.getSignal().getLegId(), _ -> wait.waitedMicros)
+                : 0;
+        if (wait.waitedMicros - startMicros >= TrunkEndpoint.REACHABILITY_TIMEOUT_MICROS) {
             return false;
         }
         wait.hasHangup |= request.hasSignal()
@@ -250,6 +256,9 @@ public final class ReleaseWaits {
 
     private static final class Wait {
         final List<Task> tasks = new ArrayList<>(1);
+        /** The {@code waitedMicros} at each leg's first signal. Its trunk may just have returned, so it gets a whole timeout. */
+        final Map<String, Long> signalStartMicrosByLegId = new HashMap<>(0);
+
         long waitedMicros;
         long idleMicros;
         long requestedAtMicros;
