@@ -15,13 +15,13 @@
 
 Of 2,500 later seeds, one failed in the checker: it required a correction where a ring timeout had preceded a join, which makes the estimate final. The phone had rung after that deadline, so its bill hid it.
 
-## Still open: 6 of 20,000
+## The next 6 of 20,000
 
-`./callswitch simulate --seed 600000 --runs 20000` at 997bda8d. None is diagnosed.
+`./callswitch simulate --seed 600000 --runs 20000` at 997bda8d. All six were faults of the product, and each has a test that fails without its fix.
 
-| Failure | Seeds | Seen so far |
-| --- | --- | --- |
-| A needless estimate | 608373, 608477 | In the first, a phone's own hangup is marked as an estimate, and corrected to the same figures 5 ms later. |
-| A correction is missing | 610401, 610610 | In the second, the leg was dialed after its call's overdue `max_duration_ms`. |
-| A correction ends after its phone's hangup | 616160 | |
-| An `attended_transfer` gets no final result | 615107 | Seed 1014 failed likewise at c3426a99. |
+| Failure | Seeds | Cause | Fix |
+| --- | --- | --- | --- |
+| A needless estimate | 608373, 608477 | A call had one timeout for all its waits. A command had used it up during a cut, so the returning trunk's hangup did not wait for the next report. | Each leg's signals get their own timeout. |
+| A correction is missing | 610401, 610610 | A leg that was dialed after an overdue `max_duration_ms` ends at its set-up, whatever its peers did. It was an estimate all the same, and needed a lost record. | Such a bill needs the watermarks only through its cause. |
+| A correction ends after its phone's hangup | 616160 | The replay knew only the recorded hangups as pending, not the one that the action had applied. An earlier hangup of a peer then released that leg at the later join. | The applied hangup counts too. |
+| Two sites make no progress without the third | 615107 | A replica was moving within the third site, which thus had two of four voters. | [The two share a vote](../decisions/paired-voters.md). |

@@ -106,7 +106,11 @@ final class FaultSimulation {
                         .withLoss(random.nextDouble(0.2))
                         .withDuplication(random.nextDouble(0.1))
                         .withReordering(random.nextDouble(0.1), random.nextBoolean() ? 20_000 : 3 * SECOND));
-            case 12, 13 -> drawGoal(groupId);
+            case 12, 13 -> {
+                // A restart forgets the format, so moves run both with and without a pair.
+                scenario.activateFormat4();
+                drawGoal(groupId);
+            }
             case 14 ->
                 cluster.findLeader(groupId)
                         .ifPresent(node -> node.replication().getLog(groupId).transferLeadership(otherId));

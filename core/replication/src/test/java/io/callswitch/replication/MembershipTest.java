@@ -12,6 +12,8 @@ import io.callswitch.testkit.MessageInterceptor;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class MembershipTest {
     private final Scenario scenario = Scenario.startGroup(4);
@@ -26,6 +28,45 @@ class MembershipTest {
         assertThat(scenario.getStateMachine("a").removed).isTrue();
         assertThat(scenario.getStore("a").getLastIndex()).isZero();
         assertThat(scenario.getCount("elections")).isEqualTo(1);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"a,d", "c,d"})
+    void commitsWithoutBothVotersOfMove(String replacedId, String newId) {
+        startMove(replacedId, newId);
+
+        scenario.getMachine(replacedId).crash();
+        scenario.getMachine(newId).crash();
+        scenario.waitForLeader();
+        long index = scenario.commitEntries(1);
+
+        scenario.waitUntil(() -> scenario.getStateMachine("b").lastIndex == index);
+    }
+
+    @Test
+    void commitsNothingWithOneVoterOfMoveAndOneOther() {
+        startMove("c", "d");
+
+        scenario.getMachine("b").crash();
+        scenario.getMachine("c").crash();
+        long index = scenario.proposeEntry("a");
+        scenario.simulation.runFor(3 * SECOND);
+
+        assertThat(scenario.getStateMachine("a").lastIndex).isLessThan(index);
+        assertThat(scenario.cluster.findLeader(GROUP)).isEmpty();
+    }
+
+    /** Returns once the leader has appended the promotion of {@code newId}. */
+    private void startMove(String replacedId, String newId) {
+        scenario.activateFormat4();
+        List<String> voterIds = VOTERS.stream()
+                .map(nodeId -> nodeId.equals(replacedId) ? newId : nodeId)
+                .toList();
+        scenario.getLog("a").setDesiredMembers(voterIds, List.of());
+        scenario.waitUntil(() -> scenario.getLog("b").getMembers().stream()
+                        .filter(MemberStatus::voter)
+                        .count()
+                == 4);
     }
 
     @Test

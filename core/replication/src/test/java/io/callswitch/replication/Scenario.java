@@ -99,6 +99,11 @@ final class Scenario {
         simulation.runUntil(condition, 30 * SECOND);
     }
 
+    void activateFormat4() {
+        cluster.getActiveNodes()
+                .forEach(node -> node.environment().network().getFormats().raiseActiveFormat(4));
+    }
+
     String waitForLeader() {
         return cluster.waitForLeader(GROUP).getId();
     }

@@ -8,6 +8,7 @@ import io.callswitch.storage.proto.LogEntry;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One configuration of a group. A member is a node id with a storage id, so a node appears twice while it is rebuilt. */
@@ -72,20 +73,43 @@ public final class Members {
         return configuration.getDesiredLearnersList().contains(nodeId);
     }
 
-    /** Returns how many members vote in exactly one of the two configurations. */
-    long countChangedVoters(Members other) {
-        long sharedCount = voters.stream().filter(other.voters::contains).count();
-        return voters.size() + other.voters.size() - 2 * sharedCount;
+    /** Returns the members that vote in exactly one of the two configurations. */
+    List<GroupMember> listChangedVoters(Members other) {
+        return Stream.concat(voters.stream(), other.voters.stream())
+                .filter(voter -> voters.contains(voter) != other.voters.contains(voter))
+                .toList();
     }
 
-    /** Returns whether {@code condition} holds for a majority of the voters. */
+    Members withPair(List<Long> storageIds) {
+        return new Members(configuration.toBuilder()
+                .clearPairedStorageIds()
+                .addAllPairedStorageIds(storageIds)
+                .build());
+    }
+
+    /** Returns whether {@code voter} is one of the two that share a vote. See {@link MembershipChanger}. */
+    boolean isPaired(GroupMember voter) {
+        return configuration.getPairedStorageIdsList().contains(voter.getStorageId());
+    }
+
+    boolean hasPair() {
+        return configuration.getPairedStorageIdsCount() > 0;
+    }
+
+    /** Returns whether {@code condition} holds for a majority of the votes. A pair's vote needs both of its voters. */
     boolean hasMajority(Predicate<GroupMember> condition) {
-        int count = 0;
+        int singleCount = 0;
+        int pairedCount = 0;
         for (GroupMember voter : voters) {
-            if (condition.test(voter)) {
-                count++;
+            if (!condition.test(voter)) {
+                continue;
+            }
+            if (hasPair() && isPaired(voter)) {
+                pairedCount++;
+            } else {
+                singleCount++;
             }
         }
-        return count > voters.size() / 2;
+        return singleCount + pairedCount / 2 > (hasPair() ? voters.size() - 1 : voters.size()) / 2;
     }
 }

@@ -24,6 +24,12 @@ import java.util.Set;
  *   <li>An entry of this leader's term is committed. Otherwise an earlier leader's uncommitted change, which this log lacks, could
  *       still win an election, with voters that differ from the new ones by two.
  * </ul>
+ *
+ * <p><b>A move never needs more voters than before it.</b> Between the promotion and the removal, the new voter and the one that it
+ * replaces are a pair, with one vote that needs both. Otherwise their site would have two of four votes, and its loss would stop the
+ * group. Each majority of such votes contains a majority of the voters without either one of the pair, so the argument above holds
+ * for a change that adds or removes one of the two. Any other change of voters first dissolves the pair. That is safe too, because
+ * every majority of the single voters is also one with the pair.
  */
 final class MembershipChanger {
     private final GroupContext group;
@@ -98,7 +104,7 @@ final class MembershipChanger {
                         leader::isMemberCaughtUp,
                         leader::canMemberVote)
                 .planStep()) {
-            case Change change -> proposeMembers(change.members());
+            case Change change -> proposeChange(members, change.members());
             case Transfer step -> step.candidateIds().forEach(transfer::start);
             case Idle idle -> done = idle == Idle.DONE;
         }
@@ -117,8 +123,34 @@ final class MembershipChanger {
         return leader.isEstablished() && log.getMembersIndex() <= log.getCommitIndex();
     }
 
+    /** Proposes {@code planned} with the pair that it needs, or only dissolves the pair of {@code current} if that must precede it. */
+    private void proposeChange(Members current, Members planned) {
+        List<GroupMember> changed = current.listChangedVoters(planned);
+        if (changed.isEmpty()) {
+            proposeMembers(planned);
+        } else if (!current.hasPair()) {
+            proposeMembers(planned.withPair(selectPair(planned, changed.getFirst())));
+        } else if (current.isPaired(changed.getFirst())) {
+            proposeMembers(planned.withPair(List.of()));
+        } else if (current.withPair(List.of()).hasMajority(leader::isMemberCaughtUp)) {
+            proposeMembers(current.withPair(List.of()));
+        }
+    }
+
+    /** Returns the storage ids of {@code changed} and of a voter that it replaces, or none if it is no such replacement. */
+    private List<Long> selectPair(Members planned, GroupMember changed) {
+        List<GroupMember> voters = planned.getVoters();
+        GroupMember leastPreferred = voters.getLast();
+        return voters.contains(changed)
+                        && voters.size() % 2 == 0
+                        && !planned.isDesiredVoter(leastPreferred.getNodeId())
+                        && node.formats.canWriteFormat4()
+                ? List.of(changed.getStorageId(), leastPreferred.getStorageId())
+                : List.of();
+    }
+
     private void proposeMembers(Members members) {
-        if (members.countChangedVoters(log.getMembers()) > 1) {
+        if (members.listChangedVoters(log.getMembers()).size() > 1) {
             throw new IllegalStateException("A change from voters %s to %s affects more than one: %s"
                     .formatted(log.getMembers().getVoters(), members.getVoters(), log));
         }

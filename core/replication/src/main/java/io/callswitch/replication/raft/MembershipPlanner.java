@@ -119,7 +119,7 @@ record MembershipPlanner(
             updated.set(updated.indexOf(member), replacement);
         }
         Members result = createMembers(updated);
-        return result.hasMajority(caughtUp) ? new Change(result) : null;
+        return result.withPair(List.of()).hasMajority(caughtUp) ? new Change(result) : null;
     }
 
     private Members createMembers(List<GroupMember> updated) {

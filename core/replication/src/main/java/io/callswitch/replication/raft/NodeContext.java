@@ -9,6 +9,7 @@ import io.callswitch.replication.peer.PeerOutbox;
 import io.callswitch.replication.peer.PeerTable;
 import io.callswitch.replication.proto.GroupMember;
 import io.callswitch.runtime.Environment;
+import io.callswitch.runtime.PeerFormats;
 import io.callswitch.runtime.Scheduler;
 import io.callswitch.storage.Storage;
 import java.util.EnumMap;
@@ -32,6 +33,7 @@ public final class NodeContext {
     final ReplicaScheduler replicaScheduler;
     final Policies policies;
     final NodeHealth health;
+    final PeerFormats formats;
     final JobQueue snapshotJobs;
     final JobQueue snapshotTransfers;
     final JobQueue catchUpReads;
@@ -62,6 +64,7 @@ public final class NodeContext {
                 new ReplicaScheduler(scheduler, settings.timing().tickMicros());
         this.policies = policies;
         this.health = policies.getHealth();
+        this.formats = environment.network().getFormats();
         this.snapshotJobs = new JobQueue(scheduler, 1, settings.snapshots().spacingMicros());
         this.snapshotTransfers = new JobQueue(scheduler, MAX_SNAPSHOT_TRANSFERS, 0);
         this.catchUpReads = new JobQueue(scheduler, MAX_CATCH_UP_READS, 0);

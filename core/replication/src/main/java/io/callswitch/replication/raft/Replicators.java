@@ -1,6 +1,8 @@
 package io.callswitch.replication.raft;
 
 import io.callswitch.replication.proto.GroupMember;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -17,6 +19,9 @@ final class Replicators {
     private int voterCount;
     private long[] quorumValues = new long[0];
 
+    /** The indexes in {@code quorumValues} of the two voters that share a vote, if there are such. */
+    private final IntList pairedIndexes = new IntArrayList();
+
     List<Replicator> getAll() {
         return Arrays.asList(all);
     }
@@ -29,7 +34,11 @@ final class Replicators {
     void setMembers(Members members, String localNodeId, Function<GroupMember, Replicator> factory) {
         List<Replicator> updated = new ArrayList<>();
         voterCount = 0;
+        pairedIndexes.clear();
         for (GroupMember member : members.getAll()) {
+            if (members.isPaired(member)) {
+                pairedIndexes.add(member.getNodeId().equals(localNodeId) ? 0 : voterCount + 1);
+            }
             // An earlier storage id of this node is at most a learner, and can receive nothing.
             if (member.getNodeId().equals(localNodeId)) {
                 continue;
@@ -62,9 +71,15 @@ final class Replicators {
         for (int i = 0; i < voterCount; i++) {
             quorumValues[i + 1] = followerValue.applyAsLong(all[i]);
         }
+        if (!pairedIndexes.isEmpty()) {
+            int first = pairedIndexes.getInt(0);
+            int second = pairedIndexes.getInt(1);
+            quorumValues[first] = Math.min(quorumValues[first], quorumValues[second]);
+            quorumValues[second] = Long.MIN_VALUE;
+        }
         // Arrays.sort would call a native SIMD sort for these three values.
         LongArrays.quickSort(quorumValues);
-        return quorumValues[voterCount / 2];
+        return quorumValues[voterCount / 2 + pairedIndexes.size() / 2];
     }
 
     /** Returns the last index that every reachable member holds, or {@link Long#MAX_VALUE} if there is none. */

@@ -215,6 +215,7 @@ public final class RecoveryState implements ReplicaGate, RecoveryGossip {
                 seed.getGeneration());
         var configuration = log.getMembers().getConfiguration().toBuilder()
                 .clearMembers()
+                .clearPairedStorageIds()
                 .addMembers(GroupMember.newBuilder()
                         .setNodeId(nodeId)
                         .setStorageId(storage.getStorageId())
