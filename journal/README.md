@@ -68,6 +68,7 @@ the code and names the tests of its time; [the manual](../README.md#documentatio
 [replication-commit-path](decisions/replication-commit-path.md),
 [replication-failure-detection](decisions/replication-failure-detection.md),
 [replication-membership](decisions/replication-membership.md),
+[paired-voters](decisions/paired-voters.md),
 [failover](decisions/failover.md),
 [flat-replication](decisions/flat-replication.md),
 [peer-transport](decisions/peer-transport.md),
