@@ -100,12 +100,13 @@ public final class Controller implements ClusterView {
                 tokens,
                 pauseDetector,
                 this::requestState);
-        peers = new PeerAvailability(environment, replication, settings, sites::isFlapping);
+        peers = new PeerAvailability(environment, replication, settings);
         local = new LocalAvailability(
                 environment,
                 replication,
                 peers,
                 health,
+                sites,
                 tokens,
                 settings,
                 () -> changeListeners.forEach(Runnable::run));

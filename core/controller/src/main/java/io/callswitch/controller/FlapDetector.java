@@ -10,12 +10,16 @@ final class FlapDetector {
     /** A node flaps once it has become unreachable twice within this time, and until it has not for as long. */
     private static final long WINDOW_MICROS = 15_000_000;
 
+    /** A node that is unreachable for this long is in an outage, and the other sites must balance their load without it. */
+    private static final long OUTAGE_MICROS = 60_000_000;
+
     private final Map<String, Link> linksByNodeId = new HashMap<>();
 
     private static final class Link {
         boolean reachable;
         long lastFailureMicros = Long.MIN_VALUE;
         boolean flapping;
+        boolean recentlyLost;
     }
 
     void onTick(List<String> nodeIds, Predicate<String> isReachable, long nowMicros) {
@@ -30,11 +34,13 @@ final class FlapDetector {
                 link.flapping &= failedRecently;
             }
             link.reachable = reachable;
+            link.recentlyLost = !reachable && link.lastFailureMicros > nowMicros - OUTAGE_MICROS;
         }
     }
 
-    boolean isFlapping(String nodeId) {
+    /** Returns whether the node flaps, or is unreachable and has been for less than {@link #OUTAGE_MICROS}. */
+    boolean isUnstable(String nodeId) {
         Link link = linksByNodeId.get(nodeId);
-        return link != null && link.flapping;
+        return link != null && (link.flapping || link.recentlyLost);
     }
 }

@@ -34,6 +34,7 @@ final class LeadershipMover {
     private final Replication replication;
     private final PeerAvailability peers;
     private final HealthMonitor health;
+    private final Predicate<String> isUnstable;
     private final long reportTimeoutMicros;
     private final Map<Integer, List<String>> placedVoterIds = new HashMap<>();
     private final Map<Integer, Handoff> handoffs = new TreeMap<>();
@@ -50,11 +51,13 @@ final class LeadershipMover {
             Replication replication,
             PeerAvailability peers,
             HealthMonitor health,
+            Predicate<String> isUnstable,
             ControllerSettings settings) {
         this.nodeId = nodeId;
         this.replication = replication;
         this.peers = peers;
         this.health = health;
+        this.isUnstable = isUnstable;
         this.reportTimeoutMicros = settings.reportTimeoutMicros();
     }
 
@@ -85,7 +88,7 @@ final class LeadershipMover {
                 case NONE -> false;
                 case DEGRADED -> true;
                 case NOT_SERVING -> remainingHandoffs-- > 0;
-                case BALANCE -> remainingReturns-- > 0;
+                case BALANCE -> !hasUnstableVoter(groupId) && remainingReturns-- > 0;
             };
             if (admitted) {
                 lastHandoffMicros = nowMicros;
@@ -137,6 +140,14 @@ final class LeadershipMover {
             }
         });
         return successorIds;
+    }
+
+    /**
+     * An unstable voter would lose the group again. A handoff between the other two would pause the group for several round trips of the
+     * one link that is left, and that link may be the longest. See journal/decisions/failover.md.
+     */
+    private boolean hasUnstableVoter(int groupId) {
+        return placedVoterIds.getOrDefault(groupId, List.of()).stream().anyMatch(isUnstable);
     }
 
     /** Saves a healthy node the policy's inputs for the groups that it would keep in any case. */

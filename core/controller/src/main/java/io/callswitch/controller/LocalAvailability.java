@@ -71,6 +71,7 @@ final class LocalAvailability {
             Replication replication,
             PeerAvailability peers,
             HealthMonitor health,
+            SiteMonitor sites,
             TokenRegistry tokens,
             ControllerSettings settings,
             Runnable changeListener) {
@@ -82,7 +83,7 @@ final class LocalAvailability {
         this.tickMicros = settings.tickMicros();
         this.changeListener = changeListener;
         this.reconciler = new GroupReconciler(environment.nodeId(), replication, settings);
-        this.mover = new LeadershipMover(environment.nodeId(), replication, peers, health, settings);
+        this.mover = new LeadershipMover(environment.nodeId(), replication, peers, health, sites::isUnstable, settings);
         replication.addLeaderListener(groupId -> {
             ReplicatedLog feedLog = groupId == Groups.FEED ? replication.getLog(groupId) : null;
             if (feedLog != null && feedLog.isLeader() && feedLog.getMembers().size() > 1) {

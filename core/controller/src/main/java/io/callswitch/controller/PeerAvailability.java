@@ -11,7 +11,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Predicate;
 
 /** Exchanges availability with the other voters of this node's groups and between gateways, for handoffs. */
 final class PeerAvailability {
@@ -22,17 +21,11 @@ final class PeerAvailability {
     private final Environment environment;
     private final Replication replication;
     private final ControllerSettings settings;
-    private final Predicate<String> isFlapping;
     private final Map<String, Observation> observations = new HashMap<>();
     private Availability announced = Availability.getDefaultInstance();
     private long nextAnnouncementMicros = Long.MIN_VALUE;
 
-    PeerAvailability(
-            Environment environment,
-            Replication replication,
-            ControllerSettings settings,
-            Predicate<String> isFlapping) {
-        this.isFlapping = isFlapping;
+    PeerAvailability(Environment environment, Replication replication, ControllerSettings settings) {
         this.environment = environment;
         this.replication = replication;
         this.settings = settings;
@@ -113,7 +106,7 @@ final class PeerAvailability {
      */
     int getReturnLimit(String nodeId) {
         Observation observation = observations.get(nodeId);
-        if (observation == null || observation.availability.getWarmingUp() || isFlapping.test(nodeId)) {
+        if (observation == null || observation.availability.getWarmingUp()) {
             return 0;
         }
         long stableMicros =

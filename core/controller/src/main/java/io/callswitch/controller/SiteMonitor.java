@@ -76,9 +76,9 @@ final class SiteMonitor {
         flaps.onTick(distantVoterIds, replication::isReachable, nowMicros);
     }
 
-    /** Returns whether a distant voter of a local group keeps becoming unreachable. */
-    boolean isFlapping(String nodeId) {
-        return distantVoterIds.contains(nodeId) && flaps.isFlapping(nodeId);
+    /** Returns whether a distant voter of a local group keeps becoming unreachable, or has recently become so. */
+    boolean isUnstable(String nodeId) {
+        return distantVoterIds.contains(nodeId) && flaps.isUnstable(nodeId);
     }
 
     Sites getSites() {

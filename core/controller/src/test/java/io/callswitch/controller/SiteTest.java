@@ -160,6 +160,30 @@ class SiteTest {
     }
 
     @Test
+    void delaysTheReturnOfShardsWhileAThirdSiteIsNewlyLost() {
+        cluster = createCluster("east", "central", "west");
+        setRoundTrip(1, 2, 30_000);
+        setRoundTrip(2, 3, 45_000);
+        setRoundTrip(1, 3, 70_000);
+        cluster.simulation.runFor(15_000_000);
+        cluster.controllers.get(1).setWarmingUp(true);
+        cluster.simulation.getNetwork().isolate("switch-1");
+        cluster.simulation.runFor(2_000_000);
+        cluster.simulation.getNetwork().heal();
+        cluster.simulation.runFor(5_000_000);
+
+        cluster.getMachine(2).losePower();
+        cluster.simulation.runFor(3_000_000);
+        long shardCount = countLedShards(1);
+        cluster.controllers.get(1).setWarmingUp(false);
+        cluster.simulation.runFor(50_000_000);
+        assertThat(countLedShards(1)).isEqualTo(shardCount);
+
+        cluster.simulation.runFor(15_000_000);
+        assertThat(countLedShards(1)).isGreaterThan(shardCount);
+    }
+
+    @Test
     void returnsShardsToARestartedSiteAfterItsWarmUp() {
         cluster = createCluster("east", "central", "west");
         cluster.getMachine(1).losePower();
