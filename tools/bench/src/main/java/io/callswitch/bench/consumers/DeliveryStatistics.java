@@ -40,10 +40,6 @@ public final class DeliveryStatistics {
             return transferLatencies.getMeasured();
         }
 
-        public LatencyTimeline getTimeline() {
-            return timeline;
-        }
-
         public int getConsumerCount() {
             return consumerCount;
         }
