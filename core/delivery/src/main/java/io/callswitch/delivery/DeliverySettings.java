@@ -40,7 +40,7 @@ public record DeliverySettings(
                 /* maxStartingStreams= */ 8192,
                 /* pageBytes= */ 64 << 10,
                 /* stepBytes= */ 512 << 10,
-                /* recentBytes= */ 128 << 20,
+                /* recentBytes= */ Math.clamp(Runtime.getRuntime().maxMemory() / 16, 128 << 20, 512 << 20),
                 /* pageCacheBytes= */ 64 << 20,
                 /* turnMicros= */ 2000,
                 /* pauseAckedOffsets= */ FeedSettings.createDefault().maxAckedOffsets() / 2,

@@ -113,11 +113,10 @@ final class PageLoader {
         if (page != null) {
             loadedPages.removePage(page);
         } else {
-            EventBatch batch = recentPages.findBatch(offset);
-            if (batch == null) {
+            page = recentPages.createPage(offset);
+            if (page == null) {
                 return null;
             }
-            page = new EventPage(batch);
         }
         usedPages.addPage(page);
         onCacheChanged();

@@ -11,7 +11,6 @@ import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
@@ -158,7 +157,7 @@ final class SelectionIndex {
             matches.events().addAll(events);
         }
         if (statelessCount > 0) {
-            visitCandidates(page, statelessIndex, (selection, event) -> {
+            page.visitCandidates(statelessIndex, (selection, event) -> {
                 if (selection.acceptsCandidate(event)) {
                     matches.selections().add(selection);
                     matches.events().add(event);
@@ -190,17 +189,6 @@ final class SelectionIndex {
                 }
             }
             candidates.clear();
-        }
-    }
-
-    private static void visitCandidates(
-            EventPage page, FilterIndex<Selection> filterIndex, BiConsumer<Selection, FeedEvent> visitor) {
-        int[] fieldIndex = EventPage.createFieldIndex();
-        for (int index = 0; index < page.getEventCount(); index++) {
-            int eventIndex = index;
-            filterIndex.visitCandidates(
-                    page.peekEvent(index, fieldIndex),
-                    selection -> visitor.accept(selection, page.getEvent(eventIndex)));
         }
     }
 

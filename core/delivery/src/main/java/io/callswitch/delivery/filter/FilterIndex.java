@@ -22,6 +22,7 @@ public final class FilterIndex<T> {
     private final Map<String, FieldIndex<T>> indexesByTenant = new HashMap<>();
 
     private final PostingLists<FieldIndex<T>> indexesByEncodedTenant;
+    private final RoutingKeys routingKeys = new RoutingKeys();
     private @Nullable FieldIndex<T> defaultIndex;
     private @Nullable FieldIndex<T> allTenantsIndex;
 
@@ -32,9 +33,18 @@ public final class FilterIndex<T> {
 
     /** Indexes {@code value} by the calls that {@code matcher} follows now. Returns the action that removes it. */
     public Runnable addFilter(EventMatcher matcher, T value) {
-        return indexesByTenant
+        Runnable removeValue = indexesByTenant
                 .computeIfAbsent(matcher.getFilter().getTenant(), this::createIndex)
                 .addFilter(matcher, value);
+        Runnable removeKeys = routingKeys.addFilter(matcher);
+        return () -> {
+            removeValue.run();
+            removeKeys.run();
+        };
+    }
+
+    public RoutingKeys getRoutingKeys() {
+        return routingKeys;
     }
 
     /**

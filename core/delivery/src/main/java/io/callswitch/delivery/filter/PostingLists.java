@@ -155,11 +155,15 @@ final class PostingLists<T> {
     }
 
     private int selectBucket(byte[] bytes, int start, int end) {
+        return (int) hashKey(seed, bytes, start, end) & (buckets.length - 1);
+    }
+
+    static long hashKey(long seed, byte[] bytes, int start, int end) {
         long hash = seed;
         for (int index = start; index < end; index += Long.BYTES) {
             hash = HashCommon.murmurHash3(hash + readWord(bytes, index, end));
         }
-        return (int) hash & (buckets.length - 1);
+        return hash;
     }
 
     /** Returns eight bytes, of which those from {@code end} on are zero. */

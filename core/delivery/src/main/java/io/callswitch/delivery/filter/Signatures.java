@@ -12,10 +12,10 @@ final class Signatures {
     static final long EMPTY = 0;
 
     /** The signature of an event with more values than fit, which is a candidate for every filter. */
-    private static final long OVERFLOW = ~0L;
+    static final long OVERFLOW = ~0L;
 
-    private static final int HASH_BITS = 16;
-    private static final int HASH_MASK = (1 << HASH_BITS) - 1;
+    static final int HASH_BITS = 16;
+    static final int HASH_MASK = (1 << HASH_BITS) - 1;
     private static final int BITS_PER_VALUE = 512;
 
     private final BitSet hashes = new BitSet();
@@ -29,7 +29,11 @@ final class Signatures {
 
     /** Returns {@code signature} with {@code value} added. */
     static long extendSignature(long signature, String value) {
-        int hash = hashValue(value);
+        return addHash(signature, hashValue(value));
+    }
+
+    /** Returns {@code signature} with a result of {@link #truncateHash} added. */
+    static long addHash(long signature, int hash) {
         for (long remainder = signature; remainder != EMPTY; remainder >>>= HASH_BITS) {
             if ((remainder & HASH_MASK) == hash) {
                 return signature;
@@ -53,6 +57,10 @@ final class Signatures {
     }
 
     private static int hashValue(String value) {
-        return Math.max(1, HashCommon.murmurHash3(value.hashCode()) & HASH_MASK);
+        return truncateHash(HashCommon.murmurHash3(value.hashCode()));
+    }
+
+    static int truncateHash(int hash) {
+        return Math.max(1, hash & HASH_MASK);
     }
 }

@@ -2,8 +2,10 @@ package io.callswitch.delivery.page;
 
 import io.callswitch.calls.json.EventJson;
 import io.callswitch.delivery.filter.EventMatcher;
+import io.callswitch.delivery.filter.FilterIndex;
 import io.callswitch.delivery.filter.FilterKeys;
 import io.callswitch.delivery.filter.IndexedField;
+import io.callswitch.delivery.filter.RoutingKeys;
 import io.callswitch.delivery.partition.Partition;
 import io.callswitch.feed.EventBatch;
 import io.callswitch.protocol.wire.WireMessage;
@@ -16,6 +18,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +32,7 @@ public final class EventPage {
     /** Shared with the slices of this page. Element {@code firstIndex} is this page's first event. */
     private final AtomicReferenceArray<@Nullable FeedEvent> events;
 
+    private final BatchSignatures routingSignatures;
     private final int firstIndex;
 
     /** Not a monitor, because a contended one keeps its object alive in young collections; see journal/decisions/json-rendering.md. */
@@ -39,13 +43,22 @@ public final class EventPage {
     private volatile @Nullable PageCalls calls;
 
     public EventPage(EventBatch batch) {
-        this(batch, new AtomicReferenceArray<>(batch.getEventCount()), 0, new ReentrantLock());
+        this(batch, new BatchSignatures(batch));
+    }
+
+    EventPage(EventBatch batch, BatchSignatures routingSignatures) {
+        this(batch, new AtomicReferenceArray<>(batch.getEventCount()), routingSignatures, 0, new ReentrantLock());
     }
 
     private EventPage(
-            EventBatch batch, AtomicReferenceArray<@Nullable FeedEvent> events, int firstIndex, Lock renderingLock) {
+            EventBatch batch,
+            AtomicReferenceArray<@Nullable FeedEvent> events,
+            BatchSignatures routingSignatures,
+            int firstIndex,
+            Lock renderingLock) {
         this.batch = batch;
         this.events = events;
+        this.routingSignatures = routingSignatures;
         this.firstIndex = firstIndex;
         this.renderingLock = renderingLock;
     }
@@ -80,7 +93,11 @@ public final class EventPage {
         return part.getEventCount() == getEventCount()
                 ? this
                 : new EventPage(
-                        part, events, firstIndex + (int) (part.getFirstOffset() - getFirstOffset()), renderingLock);
+                        part,
+                        events,
+                        routingSignatures,
+                        firstIndex + (int) (part.getFirstOffset() - getFirstOffset()),
+                        renderingLock);
     }
 
     /** Threads may race to compute the result. */
@@ -115,6 +132,20 @@ public final class EventPage {
         List<FeedEvent> list = listEvents();
         list.removeIf(event -> !matcher.matchesTenant(event.getEncoded()));
         return list;
+    }
+
+    /** Passes each event to {@code visitor} with each of its candidates in {@code filterIndex}. */
+    public <T> void visitCandidates(FilterIndex<T> filterIndex, BiConsumer<T, FeedEvent> visitor) {
+        RoutingKeys keys = filterIndex.getRoutingKeys();
+        long[] signatures = keys.isSelective() ? routingSignatures.obtainSignatures() : null;
+        int[] fieldIndex = createFieldIndex();
+        for (int index = 0; index < getEventCount(); index++) {
+            if (signatures == null || keys.mayMatch(signatures[firstIndex + index])) {
+                int eventIndex = index;
+                filterIndex.visitCandidates(
+                        peekEvent(index, fieldIndex), value -> visitor.accept(value, getEvent(eventIndex)));
+            }
+        }
     }
 
     /** The result is valid until the next use of {@code fieldIndex}, which is a result of {@link #createFieldIndex}. */

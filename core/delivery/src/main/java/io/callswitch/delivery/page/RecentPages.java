@@ -16,6 +16,7 @@ public final class RecentPages {
     private static final long RETENTION_MICROS = 5_000_000;
     private static final long SHARING_MICROS = 200_000;
     private static final int RETAINED_TO_SHARED_BYTES_RATIO = 8;
+    private static final int MAX_SHARED_BYTES = 16 << 20;
 
     private final long maxBytes;
     private final NavigableMap<Long, Entry> entriesByFirstOffset = new TreeMap<>();
@@ -30,6 +31,7 @@ public final class RecentPages {
 
     private static final class Entry {
         final EventBatch batch;
+        final BatchSignatures signatures;
         final long arrivalMicros;
 
         @Nullable
@@ -38,7 +40,8 @@ public final class RecentPages {
         Entry(EventBatch batch, long arrivalMicros) {
             this.batch = batch;
             this.arrivalMicros = arrivalMicros;
-            sharedPage = new EventPage(batch);
+            signatures = new BatchSignatures(batch);
+            sharedPage = new EventPage(batch, signatures);
         }
     }
 
@@ -70,7 +73,7 @@ public final class RecentPages {
     /** Adds the events that directly follow the end offset. */
     public synchronized void addBatch(EventBatch batch, long nowMicros) {
         while (!sharedEntries.isEmpty()
-                && (sharedBytes > maxBytes / RETAINED_TO_SHARED_BYTES_RATIO
+                && (sharedBytes > Math.min(MAX_SHARED_BYTES, maxBytes / RETAINED_TO_SHARED_BYTES_RATIO)
                         || sharedEntries.element().arrivalMicros < nowMicros - SHARING_MICROS)) {
             Entry entry = sharedEntries.remove();
             entry.sharedPage = null;
@@ -107,9 +110,10 @@ public final class RecentPages {
         return entry == null ? null : entry.sharedPage;
     }
 
-    public synchronized @Nullable EventBatch findBatch(long offset) {
+    /** Returns a new page with the retained batch of {@code offset}, which has no renderings. */
+    public synchronized @Nullable EventPage createPage(long offset) {
         Entry entry = findEntry(offset);
-        return entry == null ? null : entry.batch;
+        return entry == null ? null : new EventPage(entry.batch, entry.signatures);
     }
 
     private @Nullable Entry findEntry(long offset) {

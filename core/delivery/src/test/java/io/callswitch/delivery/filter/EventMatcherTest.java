@@ -135,6 +135,41 @@ class EventMatcherTest {
         assertThat(visited).containsExactly(17, 19);
     }
 
+    @Test
+    void routingKeysPassOnlyTheEventsOfPresentFilters() {
+        var index = new FilterIndex<Integer>(/* hashSeed= */ 1);
+        var agentMatcher =
+                new EventMatcher(Filter.newBuilder().addAgentIds("agent-é").build());
+        Runnable removeFirst = index.addFilter(agentMatcher, 1);
+        Runnable removeSecond = index.addFilter(agentMatcher, 2);
+        var _ = index.addFilter(
+                new EventMatcher(Filter.newBuilder().addQueues("sales").build()), 3);
+        RoutingKeys keys = index.getRoutingKeys();
+        long ofAgent = computeSignature("support", "a1", "agent-é");
+        long unrelated = computeSignature("support", "a1");
+
+        removeFirst.run();
+        assertThat(keys.mayMatch(ofAgent)).isTrue();
+        removeSecond.run();
+        assertThat(keys.mayMatch(ofAgent)).isFalse();
+        assertThat(keys.mayMatch(computeSignature("sales"))).isTrue();
+        assertThat(keys.mayMatch(computeSignature("support", "a1", "a2", "a3", "a4")))
+                .isTrue();
+        Event join = createJoin(createCall("c1", "sales"), createCall("c2", ""), createCall("c3", ""));
+        assertThat(keys.mayMatch(RoutingKeys.computeSignature(encodeEvent(join))))
+                .isTrue();
+
+        Runnable removeUnfiltered = index.addFilter(new EventMatcher(Filter.getDefaultInstance()), 4);
+        assertThat(keys.mayMatch(unrelated)).isTrue();
+        removeUnfiltered.run();
+        assertThat(keys.mayMatch(unrelated)).isFalse();
+    }
+
+    private static long computeSignature(String queue, String... agentIds) {
+        return RoutingKeys.computeSignature(
+                encodeEvent(createEvent(createCall("c1", queue, agentIds), 2, EventType.LEG_HELD)));
+    }
+
     private static FilterKeys readKeys(Event event) {
         return FilterKeys.fromEvent(encodeEvent(event));
     }
