@@ -114,6 +114,10 @@ Health:
     saturated:
       description: Present in `/healthz` while the gateway is short of CPU time, so that consumers should not move to it.
       type: boolean
+    probe_delay_ms:
+      description: Present in `/healthz` while the node gets over 2,000 probes a second. A client should wait this long before it repeats a periodic probe.
+      type: integer
+      maximum: 2000
 TrunkInstance:
   description: One process of a trunk. Its figures are those of its last heartbeat, and 0 for a process of release 0.3.0.
   type: object

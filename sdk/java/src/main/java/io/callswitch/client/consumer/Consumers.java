@@ -142,7 +142,7 @@ public final class Consumers {
             requests.getEventLoop()
                     .schedule(
                             () -> checkDelay(gateway, toleratedTimeoutCount),
-                            policy.hedgeDelay().toNanos(),
+                            gateway.adjustProbeInterval(policy.hedgeDelay().toNanos()),
                             TimeUnit.NANOSECONDS);
         }
     }
@@ -197,13 +197,14 @@ public final class Consumers {
         scheduleLivenessCheck(gateway, nowNanos, nowNanos);
     }
 
-    /** A short silence starts a probe, but an idle gateway gets only one in half of the failover timeout. */
+    /** A short silence starts a probe, but an idle gateway gets only one in half of the failover timeout, or in the delay that it requests. */
     private void scheduleLivenessCheck(Endpoint gateway, long startNanos, long lastProbeNanos) {
         if (!closed) {
             long nowNanos = System.nanoTime();
             long timeoutNanos = policy.hedgeDelay().toNanos();
-            long delayNanos =
-                    Math.max(startNanos - nowNanos + timeoutNanos / 8, lastProbeNanos - nowNanos + timeoutNanos / 2);
+            long delayNanos = Math.max(
+                    startNanos - nowNanos + timeoutNanos / 8,
+                    lastProbeNanos - nowNanos + gateway.adjustProbeInterval(timeoutNanos / 2));
             requests.getEventLoop()
                     .schedule(
                             () -> checkLiveness(gateway, startNanos, lastProbeNanos), delayNanos, TimeUnit.NANOSECONDS);

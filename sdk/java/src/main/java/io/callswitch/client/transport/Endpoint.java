@@ -28,6 +28,7 @@ public final class Endpoint {
     private volatile long lastSlowResponseNanos = System.nanoTime();
     private volatile boolean healthy = true;
     private volatile boolean remote;
+    private volatile long probeDelayNanos;
     private volatile long degradedUntilNanos = System.nanoTime();
     private volatile long lastProgressNanos = System.nanoTime();
 
@@ -76,6 +77,15 @@ public final class Endpoint {
 
     public boolean hasProgressedSince(long nanos) {
         return lastProgressNanos - nanos > 0;
+    }
+
+    /** Returns {@code intervalNanos}, or the longer delay between periodic probes that the node has requested. */
+    public long adjustProbeInterval(long intervalNanos) {
+        return Math.max(intervalNanos, probeDelayNanos);
+    }
+
+    void setProbeDelayMillis(long delayMillis) {
+        probeDelayNanos = TimeUnit.MILLISECONDS.toNanos(delayMillis);
     }
 
     public HostAddresses getAddresses() {

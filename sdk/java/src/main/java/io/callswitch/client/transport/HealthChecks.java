@@ -80,6 +80,9 @@ final class HealthChecks {
         var attempt = new Attempt(endpoint) {
             @Override
             void onSuccess(JsonNode body) {
+                if (path.equals(LIVENESS_PATH)) {
+                    endpoint.setProbeDelayMillis(body.path("probe_delay_ms").asLong(0));
+                }
                 result.complete(Optional.of(body));
             }
 

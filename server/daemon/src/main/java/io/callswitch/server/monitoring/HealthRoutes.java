@@ -22,6 +22,7 @@ public final class HealthRoutes {
     private final BooleanSupplier isSlow;
     private final BooleanSupplier isSaturated;
     private final Supplier<String> site;
+    private final ProbePacer probePacer = new ProbePacer();
 
     /** The suppliers run on {@code core}. */
     public HealthRoutes(
@@ -50,6 +51,7 @@ public final class HealthRoutes {
     private void respondLiveness(Exchange exchange) {
         // A gateway recovers as soon as its first streams leave, but the other consumers must still see the flag.
         boolean degraded = isSlow.getAsBoolean() && isRefusingStreams.getAsBoolean();
+        long probeDelayMillis = probePacer.reserveProbe(core.getMonotonicMicros());
         exchange.respondJson(200, Json.writeObject(generator -> {
             generator.writeStringProperty("status", "alive").writeStringProperty("site", site.get());
             if (degraded) {
@@ -57,6 +59,9 @@ public final class HealthRoutes {
             }
             if (isSaturated.getAsBoolean()) {
                 generator.writeBooleanProperty("saturated", true);
+            }
+            if (probeDelayMillis > 0) {
+                generator.writeNumberProperty("probe_delay_ms", probeDelayMillis);
             }
         }));
     }
