@@ -34,7 +34,8 @@ public record StorageSettings(
 
     public static StorageSettings createDefault() {
         // Followers apply their entries about 0.1 s late, and 16 MiB hold 0.2 s of a switch node at 200,000 events/s.
-        long cacheBytes = Math.clamp(Runtime.getRuntime().maxMemory() / 512, 16L * MIB, 64L * MIB);
+        // A relay serves a late learner from this cache, and 64 MiB hold 2 s of the feed at 250,000 events/s.
+        long cacheBytes = Math.clamp(Runtime.getRuntime().maxMemory() / 128, 16L * MIB, 64L * MIB);
         return new StorageSettings(256 * KIB, 8 * MIB, 32L * MIB, 256 * KIB, 5_000, cacheBytes, 16 * MIB, 200_000);
     }
 
