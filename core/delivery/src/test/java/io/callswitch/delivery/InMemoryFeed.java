@@ -80,6 +80,11 @@ final class InMemoryFeed implements Feed, Subscriptions {
             }
 
             @Override
+            public void onCursorMoved(SubscriptionKey key, long consumerEpoch, long cursor) {
+                listeners.forEach(listener -> listener.onCursorMoved(key, consumerEpoch, cursor));
+            }
+
+            @Override
             public void onPartitionChanged(SubscriptionKey key) {
                 listeners.forEach(listener -> listener.onPartitionChanged(key));
             }

@@ -5,6 +5,7 @@ import io.callswitch.feed.subscription.SubscriptionRows.Row;
 import io.callswitch.protocol.ClusterSetting;
 import io.callswitch.protocol.ClusterView;
 import io.callswitch.runtime.Metrics;
+import io.callswitch.runtime.Scheduler;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -20,18 +21,26 @@ final class FeedHealth {
 
     private static final int MAX_SUBSCRIPTION_WARNINGS = 16;
 
+    /** Every change of a token queries each node's warnings. Reusing those of a scan for this long keeps scans under 1% of the core thread. */
+    private static final long WARNING_REUSE_MICROS_PER_SUBSCRIPTION = 20;
+
+    private final Scheduler scheduler;
     private final FeedStateMachine machine;
     private final ClusterView cluster;
     private final EventStore store;
     private final FeedSpace space;
     private final Availability availability;
+    private List<String> subscriptionWarnings = List.of();
+    private long nextScanMicros = Long.MIN_VALUE;
 
     FeedHealth(
+            Scheduler scheduler,
             FeedStateMachine machine,
             ClusterView cluster,
             EventStore store,
             FeedSpace space,
             Availability availability) {
+        this.scheduler = scheduler;
         this.machine = machine;
         this.cluster = cluster;
         this.store = store;
@@ -107,6 +116,19 @@ final class FeedHealth {
                         store.estimateCapacityRatio(state.getEndOffset() - state.getFloorOffset())
                                 >= RETENTION_WARNING_RATIO)
                 .ifPresent(warnings::add);
+        long nowMicros = scheduler.getMonotonicMicros();
+        if (nowMicros >= nextScanMicros) {
+            subscriptionWarnings = findSubscriptionWarnings();
+            nextScanMicros = nowMicros
+                    + WARNING_REUSE_MICROS_PER_SUBSCRIPTION
+                            * state.getSubscriptionTable().listRows().size();
+        }
+        warnings.addAll(subscriptionWarnings);
+        return warnings;
+    }
+
+    private List<String> findSubscriptionWarnings() {
+        List<String> warnings = new ArrayList<>();
         List<Subscription> lagging = streamLaggingSubscriptions()
                 .sorted(Comparator.comparing(Subscription::expired).thenComparingLong(Subscription::ackedOffset))
                 .toList();

@@ -23,6 +23,14 @@ public interface FeedListener {
     /** Reports an applied acknowledgment, claim, seek or pending change, whichever replica received it. It precedes all later events. */
     default void onPartitionChanged(SubscriptionKey key) {}
 
+    /**
+     * Replaces {@link #onPartitionChanged} for an acknowledgment that moves only the cursor of an unpartitioned subscription. Every replica
+     * applies those of all streams, and finds its own faster by {@code consumerEpoch} than by {@code key}.
+     */
+    default void onCursorMoved(SubscriptionKey key, long consumerEpoch, long cursor) {
+        onPartitionChanged(key);
+    }
+
     /** Reports that a pending change of the subscription {@code key} is finished or cancelled. Its streams must reconnect. */
     default void onDefinitionChanged(SubscriptionKey key) {}
 

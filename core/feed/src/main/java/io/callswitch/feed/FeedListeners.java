@@ -33,6 +33,11 @@ final class FeedListeners implements FeedListener {
     }
 
     @Override
+    public void onCursorMoved(SubscriptionKey key, long consumerEpoch, long cursor) {
+        listeners.forEach(listener -> listener.onCursorMoved(key, consumerEpoch, cursor));
+    }
+
+    @Override
     public void onSuperseded(SubscriptionKey key, long consumerEpoch, Cause cause) {
         listeners.forEach(listener -> listener.onSuperseded(key, consumerEpoch, cause));
     }

@@ -85,7 +85,7 @@ public final class FeedReplica implements Feed {
         subscriptions = new ForwardedSubscriptions(
                 environment, settings, cluster, machine::getState, forwarder, store, availability);
         publishedEntries = new PublishedEntries(replication.getRecovery());
-        health = new FeedHealth(machine, cluster, store, space, availability);
+        health = new FeedHealth(environment.scheduler(), machine, cluster, store, space, availability);
         health.registerMetrics(environment.metrics());
 
         environment.network().registerReceiver(CHANNEL, this::handleMessage);

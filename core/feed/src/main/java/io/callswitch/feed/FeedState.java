@@ -12,6 +12,7 @@ import io.callswitch.feed.recovery.TermHistory;
 import io.callswitch.feed.sequencer.Sequencer;
 import io.callswitch.feed.subscription.CompactAcknowledgment;
 import io.callswitch.feed.subscription.OperationForwarder;
+import io.callswitch.feed.subscription.SubscriptionRows;
 import io.callswitch.feed.subscription.SubscriptionRows.Row;
 import io.callswitch.feed.subscription.SubscriptionTable;
 import io.callswitch.feed.subscription.SubscriptionViews;
@@ -19,7 +20,6 @@ import io.callswitch.protocol.recovery.Generation;
 import io.callswitch.runtime.Messages;
 import io.callswitch.runtime.Scheduler;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -211,12 +211,10 @@ final class FeedState {
     /** Returns the {@code maxCount} subscriptions with the lowest cursors. Copies only references, and any thread may consume the result. */
     Stream<Subscription> captureSubscriptions(int maxCount) {
         SubscriptionViews views = createViews(new Timeline(timeline.getSamples()));
-        return new ArrayList<>(subscriptionTable.listRows())
-                .stream()
-                        .sorted(Comparator.comparingLong(Row::cursor))
-                        .limit(maxCount)
-                        .map(Row::toState)
-                        .map(views::describeSubscription);
+        return Stream.of(new ArrayList<>(subscriptionTable.listRows()))
+                .flatMap(rows -> SubscriptionRows.selectLowestCursors(rows, maxCount))
+                .map(Row::toState)
+                .map(views::describeSubscription);
     }
 
     SubscriptionViews getViews() {

@@ -12,6 +12,8 @@ import io.callswitch.protocol.ErrorCode;
 import io.callswitch.protocol.Problem;
 import io.callswitch.runtime.PeerFormats;
 import io.callswitch.runtime.Scheduler;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -46,6 +48,9 @@ public final class StreamRegistry implements FeedListener {
 
     /** The local streams of each subscription, at most one for each partition. */
     private final Map<SubscriptionKey, List<Registration>> registrations = new HashMap<>();
+
+    /** The streams of unpartitioned subscriptions. The partitions of one subscription may share an epoch. */
+    private final Long2ObjectMap<EventStream> streamsByEpoch = new Long2ObjectOpenHashMap<>();
 
     private final Set<SubscriptionKey> partitionedKeys = new LinkedHashSet<>();
     private volatile String gatewayUrl = "";
@@ -154,6 +159,8 @@ public final class StreamRegistry implements FeedListener {
             reporter.addStream(connected.consumerEpoch(), stream);
             if (connected.partitioning().count() > 1) {
                 partitionedKeys.add(key);
+            } else {
+                streamsByEpoch.put(connected.consumerEpoch(), stream);
             }
             if (connected.partitioning().count() > 1 || current.pendingChange() != null) {
                 onPartitionChanged(connected.key());
@@ -198,6 +205,15 @@ public final class StreamRegistry implements FeedListener {
         }
     }
 
+    /** A stream needs its cursor only to skip events, so one that has already sent the event at the cursor needs no update. */
+    @Override
+    public void onCursorMoved(SubscriptionKey key, long consumerEpoch, long cursor) {
+        EventStream stream = streamsByEpoch.get(consumerEpoch);
+        if (stream != null && cursor > stream.getReader().getLastSentOffset()) {
+            onPartitionChanged(key);
+        }
+    }
+
     @Override
     public void onPartitionChanged(SubscriptionKey key) {
         List<Registration> streams = registrations.get(key.withoutPartition());
@@ -222,6 +238,7 @@ public final class StreamRegistry implements FeedListener {
         SubscriptionKey key = partitionKey.withoutPartition();
         List<Registration> streams = registrations.getOrDefault(key, List.of());
         List<Registration> removed = streams.stream().filter(condition).toList();
+        removed.forEach(registration -> streamsByEpoch.remove(registration.consumerEpoch(), registration.stream()));
         if (removed.size() == streams.size()) {
             registrations.remove(key);
             partitionedKeys.remove(key);

@@ -6,10 +6,12 @@ import it.unimi.dsi.fastutil.longs.Long2IntMap;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The subscriptions' states, by key. A plain one is also found by its consumer epoch, and its cursor moves without a copy of its state. */
@@ -46,6 +48,20 @@ public final class SubscriptionRows {
                 && state.getPartitionsCount() == 0
                 && state.getAckedOffsetsAboveCursorCount() == 0
                 && !state.hasPendingChange();
+    }
+
+    /** Returns the {@code maxCount} rows with the lowest cursors, lowest first. It sorts only the cursors of the others, which is far cheaper. */
+    public static Stream<Row> selectLowestCursors(List<Row> rows, int maxCount) {
+        long maxCursor = rows.stream()
+                .mapToLong(Row::cursor)
+                .sorted()
+                .limit(maxCount)
+                .max()
+                .orElse(0);
+        return rows.stream()
+                .filter(row -> row.cursor() <= maxCursor)
+                .sorted(Comparator.comparingLong(Row::cursor))
+                .limit(maxCount);
     }
 
     List<Row> listRows() {

@@ -154,7 +154,7 @@ public final class SubscriptionTable {
         }
         Row changed = Cursors.acknowledge(current, acknowledgment);
         subscriptions.replacePlainRow(acknowledgment.consumerEpoch(), changed);
-        listener.onPartitionChanged(changed.key());
+        listener.onCursorMoved(changed.key(), acknowledgment.consumerEpoch(), changed.cursor());
         return changed;
     }
 
