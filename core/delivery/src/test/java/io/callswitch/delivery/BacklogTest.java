@@ -16,6 +16,8 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Counts the work of one loop whose streams are behind. */
 class BacklogTest {
@@ -59,8 +61,6 @@ class BacklogTest {
     void spendsMostOfItsTimeOnTheOneScanThatServesScatteredStreams() {
         node = new TestGateway(1, DeliverySettings.createSmall());
         node.publishEvents("sales", 60_000);
-        long byteCount =
-                node.feed.events.stream().mapToLong(Event::getSerializedSize).sum();
         Filter rare = Filter.newBuilder().addQueues("support").build();
         for (int index = 0; index < 32; index++) {
             startStream(rare, index < 24 ? 0 : 5_000L * (index - 23));
@@ -68,9 +68,7 @@ class BacklogTest {
 
         node.runUntil(() -> node.getMetric("live_streams") == 32);
 
-        double scanCount =
-                node.getMetric("page_reads") * DeliverySettings.createSmall().pageBytes() / (double) byteCount;
-        assertThat(scanCount).isBetween(1.0, 1.4);
+        assertThat(node.getMetric("page_reads") / countPages(0)).isBetween(1.0, 1.4);
     }
 
     @Test
@@ -115,6 +113,37 @@ class BacklogTest {
         node.runUntil(() -> recent.position == 30_000);
 
         assertThat(replays).allSatisfy(sink -> assertThat(sink.position).isLessThan(3000));
+    }
+
+    /** The replays select few events, so each of their steps exceeds a turn. From a lag of 27,000, the recent stream's group is also minor. */
+    @ParameterizedTest
+    @ValueSource(ints = {10_000, 40_000})
+    void givesAShortLagMostOfTheTime(int lagEventCount) {
+        List<Event> events = IntStream.range(0, 200_000)
+                .mapToObj(index -> node.createEvents(index % 100 == 0 ? "support" : "sales", 1)
+                        .getFirst())
+                .toList();
+        node.runOnCore(() -> node.feed.appendEvents(events));
+        Filter rare = Filter.newBuilder().addQueues("support").build();
+        List<RecordingSink> replays =
+                Stream.generate(() -> startStream(rare, 0)).limit(60).toList();
+        RecordingSink recent = startStream(ALL, 200_000 - lagEventCount);
+
+        node.runUntil(() -> recent.position == 200_000);
+
+        assertThat(replays).allSatisfy(sink -> assertThat(sink.position).isLessThan(160_000));
+    }
+
+    @Test
+    void limitsTheWorkOfManyShortLagsTogether() {
+        node = new TestGateway(1, DeliverySettings.createSmall());
+        node.publishEvents("sales", 60_000);
+        Filter rare = Filter.newBuilder().addQueues("support").build();
+        IntStream.range(0, 32).forEach(index -> startStream(rare, index < 16 ? 0 : 30_000 + 900L * index));
+
+        node.runUntil(() -> node.getMetric("live_streams") == 32);
+
+        assertThat(node.getMetric("page_reads") / countPages(0)).isBetween(1.0, 2.2);
     }
 
     @Test
@@ -224,6 +253,15 @@ class BacklogTest {
 
         assertThat(sink.position).isEqualTo(events.size());
         assertThat(sink.writes).hasSizeGreaterThan(1);
+    }
+
+    /** Returns the size of the events after {@code afterOffset}, in pages of the small settings. */
+    private double countPages(long afterOffset) {
+        long byteCount = node.feed.events.stream()
+                .skip(afterOffset)
+                .mapToLong(Event::getSerializedSize)
+                .sum();
+        return (double) byteCount / DeliverySettings.createSmall().pageBytes();
     }
 
     private static void assertEachHasItsEvents(List<RecordingSink> sinks, int eventsPerAgent) {

@@ -4,14 +4,15 @@ import io.callswitch.delivery.LoopContext;
 import io.callswitch.delivery.page.EventPage;
 import io.callswitch.runtime.FairQueue;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The groups of one loop that are behind its live group. None passes the next one: it merges with it. Equal shares would leave
- * many groups slower than the feed, so that none ever merged. Three policies therefore take turns at choosing the group that reads. Equal turns would
- * spend two thirds of a storm's time on groups that the sweep passes anyway, so a minor group gets fewer.
+ * many groups slower than the feed, so that none ever merged. Three policies therefore choose the group that reads, and share the time by the
+ * {@link Priority} of their groups. A turn can exceed its budget by a whole step, so the next one goes to the policy with the least weighted time.
  */
 final class LaggingGroups {
     /** A reader joins a group that has to pass at most this part of a step to reach it, at the usual size of an event. */
@@ -22,8 +23,8 @@ final class LaggingGroups {
 
     /** A group is minor if the sweep finishes this many times as many readers for each event that it scans. */
     private static final int MINOR_GROUP_RATIO = 8;
-    /** The sweep will repeat the work of a minor group, so it gets this many times as much time as a policy that serves one. */
-    private static final int SWEEP_TO_MINOR_TIME_RATIO = 6;
+    /** Short lags go first until they have added this part of the sweep's distance to the work. */
+    private static final int SWEEP_TO_SHORT_LAGS_RATIO = 4;
 
     private final LoopContext context;
     private final ReaderGroup liveGroup;
@@ -35,17 +36,22 @@ final class LaggingGroups {
     private final FairQueue<ReaderGroup> turns = new FairQueue<>();
     private final PageLoader.Lane turnLane = new PageLoader.Lane(/* readsAhead= */ false);
 
+    private final Policy sweepPolicy = new Policy(this::findSweepingGroup, new PageLoader.Lane(/* readsAhead= */ true));
     private final List<Policy> policies = List.of(
             new Policy(this::findNearestGroup, new PageLoader.Lane(/* readsAhead= */ true)),
-            new Policy(this::findSweepingGroup, new PageLoader.Lane(/* readsAhead= */ true)),
+            sweepPolicy,
             new Policy(this::findGroupInTurn, turnLane));
 
     /** The readers that the latest selection of the sweep finishes, for each event that it scans. */
     private double sweepReadersPerEvent;
 
-    private long sweepMicros;
+    /** The weighted time of the latest turn's policy, at the start of that turn. */
+    private long virtualMicros;
+
+    /** The events that groups have passed as {@link Priority#SHORT_LAG}, less a part of those that the sweep has passed since. */
+    private long shortLagEventCount;
+
     private long passedEventCount;
-    private int policyIndex;
 
     /** The group whose turn lasts until it has made a step, and has used any pages that were read for the turn. */
     private @Nullable ReaderGroup groupInTurn;
@@ -53,11 +59,29 @@ final class LaggingGroups {
     /** Negative after a cycle whose last step exceeded its allowance. */
     private long balanceMicros;
 
+    private enum Priority {
+        /** The nearest group, while its whole scan delays the sweep little. */
+        SHORT_LAG(1),
+        NORMAL(8),
+        /** The sweep will repeat the work of this group. */
+        MINOR(48);
+
+        /** A policy's share of the time is inversely proportional to this. */
+        final int timeFactor;
+
+        Priority(int timeFactor) {
+            this.timeFactor = timeFactor;
+        }
+    }
+
     private static final class Policy {
         final Supplier<ReaderGroup> selector;
         final PageLoader.Lane lane;
-        /** The policy serves no minor group until {@code sweepMicros} has reached this. */
-        long resumeAtSweepMicros;
+        /** The sum of the turns' times, each multiplied by its {@code timeFactor}. */
+        long weightedMicros;
+
+        /** Whether the policy's group waits for a read, which cannot end in this cycle. */
+        boolean waiting;
 
         Policy(Supplier<ReaderGroup> selector, PageLoader.Lane lane) {
             this.selector = selector;
@@ -112,39 +136,77 @@ final class LaggingGroups {
     /** Reads for about {@code allowanceMicros}. Returns false if every group has finished or waits for a read. */
     boolean serveGroups(long allowanceMicros) {
         balanceMicros = Math.min(balanceMicros, 0) + allowanceMicros;
-        int idlePolicyCount = 0;
-        while (removeEmptyGroups() && balanceMicros > 0 && idlePolicyCount < policies.size()) {
-            policyIndex = (policyIndex + 1) % policies.size();
-            long usedMicros = runTurn(policies.get(policyIndex));
-            idlePolicyCount = usedMicros == 0 ? idlePolicyCount + 1 : 0;
-            balanceMicros -= usedMicros + groups.size() / GROUPS_RANKED_PER_MICROSECOND;
+        policies.forEach(policy -> policy.waiting = false);
+        while (removeEmptyGroups() && balanceMicros > 0) {
+            Policy policy = selectPolicy();
+            if (policy == null) {
+                return false;
+            }
+            balanceMicros -= runTurn(policy) + groups.size() / GROUPS_RANKED_PER_MICROSECOND;
         }
-        return !groups.isEmpty() && idlePolicyCount < policies.size();
+        return !groups.isEmpty();
+    }
+
+    private @Nullable Policy selectPolicy() {
+        return policies.stream()
+                .filter(policy -> !policy.waiting)
+                .min(Comparator.comparingLong(policy -> policy.weightedMicros))
+                .orElse(null);
     }
 
     /** Returns the estimated time, which is 0 if the policy waits for a read or for the sweep. */
     private long runTurn(Policy policy) {
         ReaderGroup sweepingGroup = findSweepingGroup();
         ReaderGroup group = policy.selector.get();
-        boolean minor = !group.equals(sweepingGroup)
-                && MINOR_GROUP_RATIO * group.countReaders() < sweepReadersPerEvent * getDistance(group);
-        if (minor && sweepMicros < policy.resumeAtSweepMicros) {
+        Priority priority = getPriority(group, sweepingGroup);
+        // Minor groups do not use the time in which the sweep waits for a read, because their own reads would delay it.
+        if (priority == Priority.MINOR && policy.weightedMicros > sweepPolicy.weightedMicros) {
+            policy.waiting = true;
             return 0;
         }
         var budget = new WorkBudget(context.settings().turnMicros());
         long previousOffset = group.getOffset();
         serveGroup(group, policy.lane, budget);
-        passedEventCount += group.getOffset() - previousOffset;
+        long eventCount = group.getOffset() - previousOffset;
+        passedEventCount += eventCount;
+        if (priority == Priority.SHORT_LAG) {
+            shortLagEventCount += eventCount;
+        } else if (group.equals(sweepingGroup)) {
+            shortLagEventCount = Math.max(0, shortLagEventCount - eventCount / (2 * SWEEP_TO_SHORT_LAGS_RATIO));
+        }
         long usedMicros = budget.getUsedMicros();
-        if (usedMicros > 0 && hasFinishedTurn(group, policy.lane)) {
+        if (usedMicros == 0) {
+            policy.waiting = true;
+            return 0;
+        }
+        if (hasFinishedTurn(group, policy.lane)) {
             groupInTurn = null;
         }
-        if (minor) {
-            policy.resumeAtSweepMicros = sweepMicros + SWEEP_TO_MINOR_TIME_RATIO * usedMicros;
-        } else if (group.equals(sweepingGroup)) {
-            sweepMicros += usedMicros;
-        }
+        // A policy that has waited keeps a claim to at most one turn of a normal group.
+        long maxCreditMicros =
+                (long) Priority.NORMAL.timeFactor * context.settings().turnMicros();
+        policy.weightedMicros = Math.max(policy.weightedMicros, virtualMicros - maxCreditMicros);
+        virtualMicros = Math.max(virtualMicros, policy.weightedMicros);
+        policy.weightedMicros += priority.timeFactor * usedMicros;
         return usedMicros;
+    }
+
+    /**
+     * Scattered readers always have a nearest group, and each of those scans the same events again. So {@code shortLagEventCount}
+     * limits the work of all short lags together.
+     */
+    private Priority getPriority(ReaderGroup group, ReaderGroup sweepingGroup) {
+        if (group.equals(sweepingGroup)) {
+            return Priority.NORMAL;
+        }
+        if (group.equals(findNearestGroup())
+                && SWEEP_TO_SHORT_LAGS_RATIO * (shortLagEventCount + getDistance(group))
+                        <= getDistance(sweepingGroup)) {
+            return Priority.SHORT_LAG;
+        }
+        return MINOR_GROUP_RATIO * group.countReaders() < sweepReadersPerEvent * getDistance(group)
+                ? Priority.MINOR
+                : Priority.NORMAL;
     }
 
     private double getDistance(ReaderGroup group) {
@@ -155,6 +217,7 @@ final class LaggingGroups {
     private boolean removeEmptyGroups() {
         if (groups.removeIf(ReaderGroup::isEmpty)) {
             turns.removeIf(ReaderGroup::isEmpty);
+            shortLagEventCount = groups.isEmpty() ? 0 : shortLagEventCount;
         }
         return !groups.isEmpty();
     }
