@@ -82,6 +82,14 @@ public interface Scheduler {
         IntStream.range(0, partCount).forEach(part);
     }
 
+    /**
+     * Offers {@code tasks} to idle threads, and need not wait for them. They may run in any order, at any later time or never, so
+     * they may only compute thread-safe results that this thread would otherwise compute itself.
+     */
+    default void offerToHelpers(List<Runnable> tasks) {
+        tasks.forEach(Runnable::run);
+    }
+
     /** Runs {@code task}, which is not urgent, at once on an idle thread, and otherwise within a few rounds, between two of them. */
     default void runBetweenRounds(Runnable task) {
         task.run();

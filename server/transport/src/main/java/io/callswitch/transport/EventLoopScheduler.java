@@ -244,6 +244,12 @@ public final class EventLoopScheduler implements Scheduler, AutoCloseable {
     }
 
     @Override
+    public void offerToHelpers(List<Runnable> tasks) {
+        parallelRunner.offerTasks(
+                tasks.stream().<Runnable>map(task -> () -> runGuarded(task)).toList());
+    }
+
+    @Override
     public long getMinRoundIntervalMicros() {
         return roundClock.getMinIntervalMicros();
     }

@@ -2,6 +2,8 @@ package io.callswitch.transport;
 
 import io.callswitch.transport.affinity.ThreadPinning;
 import io.netty.util.concurrent.FastThreadLocal;
+import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.ForkJoinWorkerThread;
 import java.util.concurrent.Semaphore;
@@ -25,6 +27,13 @@ final class ParallelRunner implements AutoCloseable {
     /** With more threads, the work that only the calling thread can do is the limit. */
     private static final int MAX_THREAD_COUNT = 8;
 
+    /** The other helpers stay free for {@link #runParts}, whose caller waits. */
+    private static final int MAX_OFFERED_TASK_THREADS = 3;
+
+    private static final int MAX_OFFERED_TASK_COUNT = 256;
+
+    private final Queue<Runnable> offeredTasks = new ArrayBlockingQueue<>(MAX_OFFERED_TASK_COUNT);
+    private final AtomicInteger offeredTaskThreadCount = new AtomicInteger();
     private final int threadCount;
     private final ForkJoinPool helpers;
     private final HelperPermits permits;
@@ -82,6 +91,24 @@ final class ParallelRunner implements AutoCloseable {
         startHelpers(maxHelperCount > 0 ? permits.acquirePermits(maxHelperCount, lastRunNanos) : 0, claimParts);
         claimParts.run();
         finishedParts.acquireUninterruptibly(partCount);
+    }
+
+    /** Runs {@code tasks} on helpers, and returns at once. It drops them if no helper is free. They must not throw. */
+    void offerTasks(List<Runnable> tasks) {
+        tasks.forEach(offeredTasks::offer);
+        lastRunNanos = System.nanoTime();
+        int maxHelperCount = Math.min(
+                tasks.size(), Math.min(MAX_OFFERED_TASK_THREADS, threadCount - 1) - offeredTaskThreadCount.get());
+        int helperCount = maxHelperCount > 0 ? permits.acquirePermits(maxHelperCount, lastRunNanos) : 0;
+        if (offeredTaskThreadCount.addAndGet(helperCount) == 0) {
+            offeredTasks.clear();
+        }
+        startHelpers(helperCount, () -> {
+            for (Runnable task = offeredTasks.poll(); task != null; task = offeredTasks.poll()) {
+                task.run();
+            }
+            offeredTaskThreadCount.decrementAndGet();
+        });
     }
 
     /** The first helper wakes the others, so that the calling thread makes only one system call. */

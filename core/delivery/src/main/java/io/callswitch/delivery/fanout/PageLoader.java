@@ -4,6 +4,7 @@ import io.callswitch.delivery.DeliverySettings;
 import io.callswitch.delivery.LoopContext;
 import io.callswitch.delivery.page.EventPage;
 import io.callswitch.delivery.page.PageCache;
+import io.callswitch.delivery.page.PageEncoder;
 import io.callswitch.delivery.page.RecentPages;
 import io.callswitch.feed.EventBatch;
 import io.callswitch.feed.Feed;
@@ -30,12 +31,20 @@ final class PageLoader {
     private static final int LOADED_TO_USED_BYTES_RATIO = 8;
     private static final int TYPICAL_EVENT_BYTES = 400;
 
+    /** A group's pages are prepared for this many of the smallest steps, which is two of the largest. */
+    private static final int PREPARED_STEP_COUNT = 8;
+
+    private static final int LOADED_TO_PREPARED_BYTES_RATIO = 4;
+
     private final LoopContext context;
     private final RecentPages recentPages;
     private final Listener listener;
 
     /** The pages that no group has used yet. */
     private final PageCache loadedPages;
+
+    /** The pages that helper threads render before a group needs them. An eviction loses only that work. */
+    private final PageCache preparedPages;
 
     /** These have renderings, so they stay only for streams that were blocked for a moment, and for groups that follow closely. */
     private final PageCache usedPages;
@@ -73,6 +82,7 @@ final class PageLoader {
         this.recentPages = recentPages;
         this.listener = listener;
         loadedPages = new PageCache(context.settings().pageCacheBytes());
+        preparedPages = new PageCache(context.settings().pageCacheBytes() / LOADED_TO_PREPARED_BYTES_RATIO);
         usedPages = new PageCache(context.settings().pageCacheBytes() / LOADED_TO_USED_BYTES_RATIO);
     }
 
@@ -80,7 +90,8 @@ final class PageLoader {
     List<EventPage> takePages(ReaderGroup group, long limitOffset, Lane lane) {
         List<EventPage> pages = new ArrayList<>();
         long offset = group.getOffset();
-        long stepBytes = group.getStepBytes(recentPages.getSharedBytes());
+        long recentBytes = recentPages.getSharedBytes();
+        long stepBytes = group.getStepBytes(recentBytes);
         for (long byteCount = 0; offset < limitOffset && byteCount < stepBytes; ) {
             EventPage page = takePage(offset + 1);
             if (page == null) {
@@ -89,6 +100,10 @@ final class PageLoader {
             pages.add(page.slice(offset, limitOffset));
             offset = pages.getLast().getLastOffset();
             byteCount += pages.getLast().getByteCount();
+        }
+        List<PageEncoder> encoders = offset < limitOffset ? group.listEncodersToPrepare(recentBytes) : List.of();
+        if (!encoders.isEmpty()) {
+            preparePages(group, offset, limitOffset, encoders);
         }
         if (offset < limitOffset && !lane.reading && (lane.readsAhead || pages.isEmpty())) {
             Set<String> callIds = group.collectFollowedCalls();
@@ -101,20 +116,67 @@ final class PageLoader {
         return pages;
     }
 
-    private @Nullable EventPage takePage(long offset) {
-        EventPage page = recentPages.findSharedPage(offset);
-        if (page == null) {
-            page = usedPages.findPage(offset);
+    /**
+     * Has helper threads render and encode the pages after {@code offset}, while the loop writes, serves other groups or waits
+     * for the socket. Within a step they would work only while the loop waits for them.
+     */
+    private void preparePages(ReaderGroup group, long offset, long limitOffset, List<PageEncoder> encoders) {
+        int maxBytes = Math.min(
+                getMaxReadBytes(), PREPARED_STEP_COUNT * context.settings().stepBytes());
+        // A full socket ends a group, and its successor would otherwise start with small reads.
+        group.readBytes = Math.max(group.readBytes, maxBytes);
+        List<Runnable> tasks = new ArrayList<>();
+        long afterOffset = offset;
+        for (long byteCount = 0; afterOffset < limitOffset && byteCount < maxBytes; ) {
+            EventPage page = obtainPageToPrepare(afterOffset + 1);
+            if (page == null) {
+                break;
+            }
+            afterOffset = page.getLastOffset();
+            byteCount += page.getByteCount();
+            if (afterOffset > group.preparedOffset && !page.hasOutput(encoders)) {
+                tasks.add(() -> page.prepareOutput(encoders));
+            }
         }
+        group.preparedOffset = Math.max(group.preparedOffset, afterOffset);
+        if (!tasks.isEmpty()) {
+            context.scheduler().offerToHelpers(tasks);
+        }
+    }
+
+    private @Nullable EventPage obtainPageToPrepare(long offset) {
+        EventPage page = findRenderedPage(offset);
+        page = page != null ? page : preparedPages.findPage(offset);
         if (page != null) {
             return page;
         }
-        page = loadedPages.findPage(offset);
+        EventPage loaded = loadedPages.findPage(offset);
+        page = loaded != null ? new EventPage(loaded.getBatch()) : recentPages.createPage(offset);
+if (page == null) {
+return null;
+}
+        preparedPages.addPage(page);
+        onCacheChanged();
+        return page;
+    }
+
+    private @Nullable EventPage findRenderedPage(long offset) {
+        EventPage page = recentPages.findSharedPage(offset);
+        return page != null ? page : usedPages.findPage(offset);
+    }
+
+    private @Nullable EventPage takePage(long offset) {
+        EventPage page = findRenderedPage(offset);
         if (page != null) {
-            loadedPages.removePage(page);
-        } else {
+
+            return page;
+        }
+        EventPage loaded = loadedPages.takePage(offset);
+        page = preparedPages.takePage(offset);
+        page = page != null ? page : loaded;
+        if (page == null) {
             page = recentPages.createPage(offset);
-            if (page == null) {
+ if (page == null) {
                 return null;
             }
         }
@@ -285,12 +347,13 @@ final class PageLoader {
 
     void clearCache() {
         loadedPages.clear();
+        preparedPages.clear();
         usedPages.clear();
         reportCacheSize();
     }
 
     private void reportCacheSize() {
-        long cacheBytes = loadedPages.getByteCount() + usedPages.getByteCount();
+        long cacheBytes = loadedPages.getByteCount() + preparedPages.getByteCount() + usedPages.getByteCount();
         context.metrics().cachedBytes.add(cacheBytes - reportedCacheBytes);
         reportedCacheBytes = cacheBytes;
     }

@@ -3,6 +3,7 @@ package io.callswitch.delivery.fanout;
 import io.callswitch.delivery.DeliverySettings;
 import io.callswitch.delivery.LoopContext;
 import io.callswitch.delivery.page.EventPage;
+import io.callswitch.delivery.page.PageEncoder;
 import io.callswitch.delivery.stream.StreamReader;
 import io.callswitch.feed.EventBatch;
 import io.callswitch.feed.proto.Filter;
@@ -70,6 +71,9 @@ final class ReaderGroup {
     /** The size of this group's next read from the feed, or 0 before the first. */
     int readBytes;
 
+    /** The pages through this offset were offered to the helper threads. */
+    long preparedOffset;
+
     /** No event through this offset matters to any of the present readers. */
     private long unrelatedOffset;
     /** Counts the readers that have joined, each of which outdates a search for {@link #unrelatedOffset}. */
@@ -122,6 +126,17 @@ final class ReaderGroup {
                 Math.max(1 / index.getSelectedFraction(), (double) recentBytes / RECENT_STEP_COUNT / minStepBytes);
         return (live ? 1 : (long) Math.min(MAX_STEP_FACTOR, factor)) * minStepBytes;
     }
+
+    /** Returns the encoders for which helper threads should prepare the next pages. There are none unless the feed is fast, and the group needs all of it. */
+    List<PageEncoder> listEncodersToPrepare(long recentBytes) {
+        return recentBytes >= (long) RECENT_STEP_COUNT * context.settings().stepBytes()
+                        && (!live || PREPARE_LIVE)
+                        && PREPARE
+                ? index.listWholePageEncoders()
+                : List.of();
+    }
+
+    static final boolean PREPARE_LIVE = !Boolean.getBoolean("nolive"), PREPARE = !Boolean.getBoolean("noprep");
 
     boolean hasPendingEvents() {
         return !collectingSelections.isEmpty() || !dueSelections.isEmpty();

@@ -34,8 +34,11 @@ final class SelectionIndex {
     /** The part of the previous pages that had to be rendered. */
     private double selectedFraction = 1;
 
+    /** Whether the unfiltered selections had every event of the previous page, which with tenants they may not. */
+    private boolean selectedWholePage = true;
+
     /** Element {@code i} of {@code selections} selects element {@code i} of {@code events}. */
-    private record PageMatches(List<Selection> selections, List<FeedEvent> events) {}
+    private record PageMatches(List<Selection> selections, List<FeedEvent> events, boolean wholePage) {}
 
     SelectionIndex(LoopContext context) {
         scheduler = context.scheduler();
@@ -71,6 +74,15 @@ final class SelectionIndex {
     /** Returns the part of the previous pages that was selected, or 1 before the first. */
     double getSelectedFraction() {
         return unfiltered.isEmpty() ? selectedFraction : 1;
+    }
+
+    /** Returns the encoders of the unfiltered selections, or none unless those will probably need every event of the next pages. */
+    List<PageEncoder> listWholePageEncoders() {
+        return selectedWholePage ? listEncoders() : List.of();
+    }
+
+    private List<PageEncoder> listEncoders() {
+        return unfiltered.stream().map(selection -> selection.key.encoder()).toList();
     }
 
     /** Returns whether {@code pages} are large enough to be encoded one by one, on several threads and once for all loops. */
@@ -110,20 +122,22 @@ final class SelectionIndex {
     }
 
     private List<PageMatches> matchInParallel(List<EventPage> pages, WorkBudget budget) {
-        List<PageEncoder> encoders = areWorthEncoding(pages)
-                ? unfiltered.stream().map(selection -> selection.key.encoder()).toList()
-                : List.of();
+        List<PageEncoder> encoders = areWorthEncoding(pages) ? listEncoders() : List.of();
         long encoderCount = encoders.stream()
                 .filter(encoder -> !encoder.equals(PageEncoder.NONE))
                 .count();
         long byteCount = countBytes(pages);
+        long unpreparedBytes = 0;
+        for (EventPage page : pages) {
+            unpreparedBytes += page.hasOutput(encoders) ? 0 : page.getByteCount();
+        }
         var results = new PageMatches[pages.size()];
         IntConsumer part = index -> {
             if (index < results.length) {
                 results[index] = matchPage(pages.get(index), encoders);
             }
         };
-        int partCount = scheduler.countParallelParts(estimateMicros(byteCount, encoderCount));
+        int partCount = scheduler.countParallelParts(estimateMicros(byteCount, unpreparedBytes, encoderCount));
         if (partCount > 1 && pages.size() > 1) {
             scheduler.runInParallel(Math.max(partCount, pages.size()), part);
         } else {
@@ -135,20 +149,21 @@ final class SelectionIndex {
         }
         long eventCount = pages.getLast().getLastOffset() + 1 - pages.getFirst().getFirstOffset();
         selectedFraction = Math.min(1, (double) matchCount / (double) eventCount);
-        budget.chargeMicros(estimateMicros(byteCount, encoderCount));
+        selectedWholePage = results[results.length - 1].wholePage();
+        budget.chargeMicros(estimateMicros(byteCount, unpreparedBytes, encoderCount));
         return List.of(results);
     }
 
-    private long estimateMicros(long byteCount, long encoderCount) {
+    private long estimateMicros(long byteCount, long unpreparedBytes, long encoderCount) {
         return 1
                 + byteCount / WorkBudget.MATCHED_BYTES_PER_MICROSECOND
-                + (long) ((double) byteCount * (selectedFraction + (double) encoderCount))
+                + (long) ((double) unpreparedBytes * (selectedFraction + (double) encoderCount))
                         / WorkBudget.RENDERED_BYTES_PER_MICROSECOND;
     }
 
     /** Runs on any thread, while the loop waits. */
     private PageMatches matchPage(EventPage page, List<PageEncoder> encoders) {
-        var matches = new PageMatches(new ArrayList<>(), new ArrayList<>());
+        var matches = new PageMatches(new ArrayList<>(), new ArrayList<>(), /* wholePage= */ true);
         boolean selectsWholePage = true;
         for (Selection selection : unfiltered) {
             List<FeedEvent> events = page.listEventsOfTenant(selection.matcher);
@@ -168,7 +183,7 @@ final class SelectionIndex {
         if (selectsWholePage) {
             encoders.forEach(page::encodeOnce);
         }
-        return matches;
+        return new PageMatches(matches.selections(), matches.events(), selectsWholePage);
     }
 
     private void matchLineages(EventPage page, Consumer<Selection> onFirstEvent) {

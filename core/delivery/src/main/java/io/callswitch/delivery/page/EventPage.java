@@ -41,6 +41,7 @@ public final class EventPage {
     private final Map<IndexedField, long[]> signaturesByField = new ConcurrentHashMap<>();
     private final Map<PageEncoder, byte[]> bytesByEncoder = new ConcurrentHashMap<>();
     private volatile @Nullable PageCalls calls;
+    private volatile boolean rendered;
 
     public EventPage(EventBatch batch) {
         this(batch, new BatchSignatures(batch));
@@ -166,6 +167,20 @@ public final class EventPage {
         } finally {
             renderingLock.unlock();
         }
+    }
+
+    /** Renders all events, and encodes them with each of {@code encoders}. */
+    public void prepareOutput(List<PageEncoder> encoders) {
+        if (!rendered) {
+            renderEvents(listEvents());
+            rendered = true;
+        }
+        encoders.forEach(this::encodeOnce);
+    }
+
+    /** Returns whether {@link #prepareOutput} has finished for {@code encoders}. */
+    public boolean hasOutput(List<PageEncoder> encoders) {
+        return rendered && bytesByEncoder.keySet().containsAll(encoders);
     }
 
     /** The caller must not modify the result. */

@@ -40,7 +40,16 @@ public final class PageCache {
         pagesByAge.add(page);
     }
 
-    public void removePage(EventPage page) {
+    /** Removes and returns the page of {@code offset}. */
+    public @Nullable EventPage takePage(long offset) {
+        EventPage page = findPage(offset);
+        if (page != null) {
+            removePage(page);
+        }
+        return page;
+    }
+
+    private void removePage(EventPage page) {
         if (pagesByAge.remove(page)) {
             pagesByFirstOffset.remove(page.getFirstOffset());
             byteCount -= page.getByteCount();
