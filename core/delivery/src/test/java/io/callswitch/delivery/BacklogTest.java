@@ -5,11 +5,13 @@ import static io.callswitch.delivery.TestGateway.SALES;
 import static io.callswitch.delivery.TestGateway.listOffsets;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.callswitch.delivery.page.PageEncoder;
 import io.callswitch.delivery.stream.StreamRequest;
 import io.callswitch.feed.proto.Filter;
 import io.callswitch.protocol.ErrorCode;
 import io.callswitch.protocol.proto.Event;
 import io.callswitch.protocol.proto.EventType;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.stream.IntStream;
@@ -132,6 +134,49 @@ class BacklogTest {
         node.runUntil(() -> recent.position == 200_000);
 
         assertThat(replays).allSatisfy(sink -> assertThat(sink.position).isLessThan(160_000));
+    }
+
+    /** The feed grows by one event for each two that the loop reads, so a group with a third of the time falls further behind. */
+    @Test
+    void catchesUpWithLittleMoreCapacityThanTheFeedsRate() {
+        node = new TestGateway(1, DeliverySettings.createSmall());
+        node.publishEvents("sales", 20_000);
+        startStream(SALES, 20_000);
+        Filter rare = Filter.newBuilder().addQueues("support").build();
+        IntStream.range(0, 10).forEach(index -> startStream(rare, 1000L * index));
+
+        for (int count = 0; count < 1500 && node.getMetric("live_streams") < 11; count++) {
+            double pageCount = 2 * countPages(20_000);
+            node.runUntil(() -> node.getMetric("page_reads") > pageCount || node.getMetric("live_streams") == 11);
+            long endOffset = node.feed.events.size() + 50;
+            node.submitToCore(() -> node.feed.appendEvents(node.createEvents("sales", 50)));
+            node.runUntil(() -> node.feed.events.size() == endOffset);
+        }
+
+        assertThat(node.getMetric("live_streams")).isEqualTo(11);
+    }
+
+    @Test
+    void preparesTheNextPagesOfAnUnfilteredStreamWhileItsSocketIsFull() {
+        node = new TestGateway(1, DeliverySettings.createSmall());
+        node.publishEvents("sales", 5000);
+        RecordingSink sink =
+                node.startStream(new StreamRequest(new StreamRequest.Ephemeral(ALL), OptionalLong.of(4550)), 1);
+        List<Long> encodedOffsets = new ArrayList<>();
+        PageEncoder encoder = sink.encoder;
+        sink.encoder = events -> {
+            events.forEach(event -> encodedOffsets.add(event.getOffset()));
+            return encoder.encodeEvents(events);
+        };
+        node.runBriefly();
+        assertThat(sink.position).isLessThan(4700);
+        assertThat(encodedOffsets).contains(sink.position + 100);
+
+        sink.drainBuffer(Long.MAX_VALUE);
+        node.runBriefly();
+
+        assertThat(sink.offsets).isEqualTo(listOffsets(4551, 5000));
+        assertThat(encodedOffsets).doesNotHaveDuplicates();
     }
 
     @Test

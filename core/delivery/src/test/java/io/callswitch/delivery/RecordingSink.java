@@ -26,6 +26,7 @@ final class RecordingSink implements StreamSink {
     final List<Long> ackRequests = new ArrayList<>();
     final List<String> awaitedCallIds = new ArrayList<>();
     final List<BarrierList> barrierLists = new ArrayList<>();
+    PageEncoder encoder = ENCODER;
     long unmatchedEventCount;
     int standbyCount;
     boolean releaseRequested;
@@ -120,7 +121,7 @@ final class RecordingSink implements StreamSink {
 
     @Override
     public PageEncoder getEncoder() {
-        return ENCODER;
+        return encoder;
     }
 
     @Override

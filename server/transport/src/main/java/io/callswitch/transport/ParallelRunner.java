@@ -4,6 +4,7 @@ import io.callswitch.transport.affinity.ThreadPinning;
 import io.netty.util.concurrent.FastThreadLocal;
 import java.util.List;
 import java.util.Queue;
+import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.ForkJoinWorkerThread;
 import java.util.concurrent.Semaphore;

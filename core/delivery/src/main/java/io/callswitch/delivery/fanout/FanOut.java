@@ -234,7 +234,7 @@ public final class FanOut {
     private void measureLaggingGroups() {
         long newEventCount = laggingStreamCount == 0 ? 0 : liveGroup.getOffset() - previousLiveOffset;
         previousLiveOffset = liveGroup.getOffset();
-        long growth = lagGrowth + newEventCount - laggingGroups.takeProgress();
+        long growth = lagGrowth + laggingGroups.recordFeedGrowth(newEventCount);
         laggingStreamCount = laggingGroups.countStreams();
         lagGrowth = laggingStreamCount == 0 ? 0 : Math.max(0, growth);
         if (laggingStreamCount >= BUSY_STREAM_COUNT || getDelayMicros() >= BUSY_DELAY_MICROS) {

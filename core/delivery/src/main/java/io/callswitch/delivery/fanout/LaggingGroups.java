@@ -26,6 +26,12 @@ final class LaggingGroups {
     /** Short lags go first until they have added this part of the sweep's distance to the work. */
     private static final int SWEEP_TO_SHORT_LAGS_RATIO = 4;
 
+    /** The sweep has nearly all of the time until it reads this many times as fast as the feed grows. */
+    private static final int MIN_SWEEP_TO_FEED_RATIO = 2;
+
+    /** The sweep may fall short of that rate by this many steps, because it reads in bursts. */
+    private static final int MAX_DEFICIT_STEP_COUNT = 64;
+
     private final LoopContext context;
     private final ReaderGroup liveGroup;
     private final PageLoader loader;
@@ -44,6 +50,9 @@ final class LaggingGroups {
 
     /** The readers that the latest selection of the sweep finishes, for each event that it scans. */
     private double sweepReadersPerEvent;
+
+    /** The events that the sweep lacks for {@code MIN_SWEEP_TO_FEED_RATIO}. */
+    private long sweepDeficit;
 
     /** The weighted time of the latest turn's policy, at the start of that turn. */
     private long virtualMicros;
@@ -64,7 +73,9 @@ final class LaggingGroups {
         SHORT_LAG(1),
         NORMAL(8),
         /** The sweep will repeat the work of this group. */
-        MINOR(48);
+        MINOR(48),
+        /** The sweep is too slow. If it shared its time, no group might gain on the feed. */
+        DEFERRED(160);
 
         /** A policy's share of the time is inversely proportional to this. */
         final int timeFactor;
@@ -107,11 +118,21 @@ final class LaggingGroups {
         return count;
     }
 
-    /** Returns the number of events that the groups have passed since the previous call, together. */
-    long takeProgress() {
-        long eventCount = passedEventCount;
+    /** Returns by how many events the feed's {@code newEventCount} exceeds all that the groups have passed since the previous call. */
+    long recordFeedGrowth(long newEventCount) {
+        long maxDeficit = groups.isEmpty() ? 0 : 2 * getToleratedDeficit();
+        sweepDeficit = Math.min(sweepDeficit + MIN_SWEEP_TO_FEED_RATIO * newEventCount, maxDeficit);
+        long growth = newEventCount - passedEventCount;
         passedEventCount = 0;
-        return eventCount;
+        return growth;
+    }
+
+    private long getToleratedDeficit() {
+        return MAX_DEFICIT_STEP_COUNT * getNearbyEventCount();
+    }
+
+    private long getNearbyEventCount() {
+        return context.settings().stepBytes() / STEP_BYTES_PER_NEARBY_EVENT;
     }
 
     /** Returns the group for a reader at {@code position}, which is below the offset of the live group. */
@@ -119,8 +140,7 @@ final class LaggingGroups {
         int index = countGroupsThrough(position);
         if (index > 0
                 && !groups.get(index - 1).isEmpty()
-                && position - groups.get(index - 1).getOffset()
-                        <= context.settings().stepBytes() / STEP_BYTES_PER_NEARBY_EVENT) {
+                && position - groups.get(index - 1).getOffset() <= getNearbyEventCount()) {
             return groups.get(index - 1);
         }
         var group = new ReaderGroup(context, position, /* live= */ false, application, liveGroup.getOffset());
@@ -159,8 +179,10 @@ final class LaggingGroups {
         ReaderGroup sweepingGroup = findSweepingGroup();
         ReaderGroup group = policy.selector.get();
         Priority priority = getPriority(group, sweepingGroup);
-        // Minor groups do not use the time in which the sweep waits for a read, because their own reads would delay it.
-        if (priority == Priority.MINOR && policy.weightedMicros > sweepPolicy.weightedMicros) {
+        // While the sweep waits for a read, the reads of a group with a lower priority would delay it further.
+        if (priority.compareTo(Priority.NORMAL) > 0
+                && policy.weightedMicros > sweepPolicy.weightedMicros
+                && !loader.isInMemory(group.getOffset() + 1)) {
             policy.waiting = true;
             return 0;
         }
@@ -172,6 +194,7 @@ final class LaggingGroups {
         if (priority == Priority.SHORT_LAG) {
             shortLagEventCount += eventCount;
         } else if (group.equals(sweepingGroup)) {
+            sweepDeficit = Math.max(0, sweepDeficit - eventCount);
             shortLagEventCount = Math.max(0, shortLagEventCount - eventCount / (2 * SWEEP_TO_SHORT_LAGS_RATIO));
         }
         long usedMicros = budget.getUsedMicros();
@@ -203,6 +226,9 @@ final class LaggingGroups {
                 && SWEEP_TO_SHORT_LAGS_RATIO * (shortLagEventCount + getDistance(group))
                         <= getDistance(sweepingGroup)) {
             return Priority.SHORT_LAG;
+        }
+        if (sweepDeficit > getToleratedDeficit()) {
+            return Priority.DEFERRED;
         }
         return MINOR_GROUP_RATIO * group.countReaders() < sweepReadersPerEvent * getDistance(group)
                 ? Priority.MINOR

@@ -86,6 +86,11 @@ final class PageLoader {
         usedPages = new PageCache(context.settings().pageCacheBytes() / LOADED_TO_USED_BYTES_RATIO);
     }
 
+    /** Returns whether the event at {@code offset} and all later ones need no read. */
+    boolean isInMemory(long offset) {
+        return offset > recentPages.getFloorOffset();
+    }
+
     /** Returns the pages for the next step of {@code group}, which ends at or before {@code limitOffset}, or none if it must wait for a read. */
     List<EventPage> takePages(ReaderGroup group, long limitOffset, Lane lane) {
         List<EventPage> pages = new ArrayList<>();
