@@ -63,6 +63,9 @@ final class InMemoryFeed implements Feed, Subscriptions {
     private final Scheduler core;
     private final List<FeedListener> listeners = new ArrayList<>();
     private final SubscriptionTable table;
+    /** Runs between a connect and its result, as the next operation of the same entry does. */
+    Runnable operationAfterConnect = () -> {};
+
     private final Queue<Runnable> unappliedEntries = new ArrayDeque<>();
     private boolean available = true;
 
@@ -290,7 +293,10 @@ final class InMemoryFeed implements Feed, Subscriptions {
         commitWithoutApplying(entryBeforeConnect);
         var connect = Operations.setCondition(
                 Operations.createConnect(consumer, NODE_ID, table.getConsumerEpoch(key)), condition);
-        submitOperation(key, Operation.newBuilder().setConnect(connect), callback);
+        submitOperation(key, Operation.newBuilder().setConnect(connect), result -> {
+            operationAfterConnect.run();
+            callback.accept(result);
+        });
     }
 
     @Override

@@ -115,6 +115,21 @@ class SubscriptionChangeTest extends PartitionFixture {
         acknowledgeCalls(streams.getFirst(), Map.of("c3-1", 1L));
     }
 
+    @Test
+    void letsAConsumerReconnectWhosePartitionIsRemovedRightAfterItsConnect() {
+        node.createSubscription(ALL, CAUSAL);
+        node.publishEvents("c0-1", 1);
+        change(Operation.Change.newBuilder().setPartitionCount(2));
+        node.feed.operationAfterConnect =
+                () -> node.feed.applyOperation(KEY, Operation.newBuilder().setSeekOffset(1));
+
+        RecordingSink stream = connect(2);
+
+        assertThat(node.feed.findLocal(KEY).partitioning().count()).isEqualTo(2);
+        assertThat(stream.supersededCause).isNull();
+        assertThat(stream.closingProblem.code()).isEqualTo(ErrorCode.UNAVAILABLE);
+    }
+
     /** Each consumer stores the offset of its last event, acknowledges late, and resumes after the stored offset. */
     @ParameterizedTest
     @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})

@@ -165,6 +165,10 @@ public final class StreamRegistry implements FeedListener {
             if (connected.partitioning().count() > 1 || current.pendingChange() != null) {
                 onPartitionChanged(connected.key());
             }
+        } else if (current == null
+                && feed.getSubscriptions().findLocal(connected.key().withoutPartition()) != null) {
+            // Such a change has removed the partition, and not the subscription.
+            closeAsRedefined(stream);
         } else {
             supersedeStream(stream, current == null ? Cause.DELETE : Cause.CONNECT);
         }
