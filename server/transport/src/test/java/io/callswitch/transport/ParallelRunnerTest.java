@@ -2,9 +2,13 @@ package io.callswitch.transport;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Phaser;
+import java.util.concurrent.Semaphore;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class ParallelRunnerTest {
@@ -39,6 +43,23 @@ class ParallelRunnerTest {
                 runner.runParts(runCounts.length, index -> runCounts[index]++);
                 assertThat(runCounts).containsOnly(expectedCount);
             }
+        }
+    }
+
+    @Test
+    void runsOfferedTasksAfterItHasReturnedAndDropsThemIfNoHelperIsFree() throws InterruptedException {
+        var permits = new HelperPermits(3);
+        var started = new Semaphore(0);
+        var finished = new LinkedBlockingQueue<String>();
+        try (var runner = new ParallelRunner("helper", permits)) {
+            int permitCount = permits.acquirePermits(3, System.nanoTime());
+            runner.offerTasks(List.of(() -> finished.add("dropped")));
+            IntStream.range(0, permitCount).forEach(_ -> permits.releasePermit());
+
+            runner.offerTasks(List.of(started::acquireUninterruptibly, () -> finished.add("offered")));
+            started.release();
+
+            assertThat(finished.take()).isEqualTo("offered");
         }
     }
 

@@ -133,13 +133,9 @@ final class ReaderGroup {
     /** Returns the encoders for which helper threads should prepare the next pages. There are none unless the feed is fast, and the group needs all of it. */
     List<PageEncoder> listEncodersToPrepare(long recentBytes) {
         return recentBytes >= context.settings().recentBytes() / RETAINED_TO_FAST_FEED_BYTES_RATIO
-                        && (!live || PREPARE_LIVE)
-                        && PREPARE
                 ? index.listWholePageEncoders()
                 : List.of();
     }
-
-    static final boolean PREPARE_LIVE = !Boolean.getBoolean("nolive"), PREPARE = !Boolean.getBoolean("noprep");
 
     boolean hasPendingEvents() {
         return !collectingSelections.isEmpty() || !dueSelections.isEmpty();

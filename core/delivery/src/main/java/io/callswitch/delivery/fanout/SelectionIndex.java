@@ -34,11 +34,8 @@ final class SelectionIndex {
     /** The part of the previous pages that had to be rendered. */
     private double selectedFraction = 1;
 
-    /** Whether the unfiltered selections had every event of the previous page, which with tenants they may not. */
-    private boolean selectedWholePage = true;
-
     /** Element {@code i} of {@code selections} selects element {@code i} of {@code events}. */
-    private record PageMatches(List<Selection> selections, List<FeedEvent> events, boolean wholePage) {}
+    private record PageMatches(List<Selection> selections, List<FeedEvent> events) {}
 
     SelectionIndex(LoopContext context) {
         scheduler = context.scheduler();
@@ -78,7 +75,7 @@ final class SelectionIndex {
 
     /** Returns the encoders of the unfiltered selections, or none unless those will probably need every event of the next pages. */
     List<PageEncoder> listWholePageEncoders() {
-        return selectedWholePage ? listEncoders() : List.of();
+        return selectedFraction == 1 ? listEncoders() : List.of();
     }
 
     private List<PageEncoder> listEncoders() {
@@ -149,7 +146,7 @@ final class SelectionIndex {
         }
         long eventCount = pages.getLast().getLastOffset() + 1 - pages.getFirst().getFirstOffset();
         selectedFraction = Math.min(1, (double) matchCount / (double) eventCount);
-        selectedWholePage = results[results.length - 1].wholePage();
+
         budget.chargeMicros(estimateMicros(byteCount, unpreparedBytes, encoderCount));
         return List.of(results);
     }
@@ -163,7 +160,7 @@ final class SelectionIndex {
 
     /** Runs on any thread, while the loop waits. */
     private PageMatches matchPage(EventPage page, List<PageEncoder> encoders) {
-        var matches = new PageMatches(new ArrayList<>(), new ArrayList<>(), /* wholePage= */ true);
+        var matches = new PageMatches(new ArrayList<>(), new ArrayList<>());
         boolean selectsWholePage = true;
         for (Selection selection : unfiltered) {
             List<FeedEvent> events = page.listEventsOfTenant(selection.matcher);
@@ -183,7 +180,7 @@ final class SelectionIndex {
         if (selectsWholePage) {
             encoders.forEach(page::encodeOnce);
         }
-        return new PageMatches(matches.selections(), matches.events(), selectsWholePage);
+        return matches;
     }
 
     private void matchLineages(EventPage page, Consumer<Selection> onFirstEvent) {
