@@ -148,7 +148,7 @@ class BacklogTest {
         for (int count = 0; count < 1500 && node.getMetric("live_streams") < 11; count++) {
             double pageCount = 2 * countPages(20_000);
             node.runUntil(() -> node.getMetric("page_reads") > pageCount || node.getMetric("live_streams") == 11);
-            long endOffset = node.feed.events.size() + 50;
+            long endOffset = node.feed.events.size() + 50L;
             node.submitToCore(() -> node.feed.appendEvents(node.createEvents("sales", 50)));
             node.runUntil(() -> node.feed.events.size() == endOffset);
         }
