@@ -157,9 +157,9 @@ final class PageLoader {
         }
         EventPage loaded = loadedPages.findPage(offset);
         page = loaded != null ? new EventPage(loaded.getBatch()) : recentPages.createPage(offset);
-if (page == null) {
-return null;
-}
+        if (page == null) {
+            return null;
+        }
         preparedPages.addPage(page);
         onCacheChanged();
         return page;
@@ -181,7 +181,7 @@ return null;
         page = page != null ? page : loaded;
         if (page == null) {
             page = recentPages.createPage(offset);
- if (page == null) {
+            if (page == null) {
                 return null;
             }
         }

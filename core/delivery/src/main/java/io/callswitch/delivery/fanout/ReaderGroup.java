@@ -39,7 +39,7 @@ final class ReaderGroup {
     private static final int MAX_STEP_FACTOR = 4;
     private static final int RECENT_STEP_COUNT = 6;
     /** By default, a feed is fast from 16 MB/s. A loop alone renders a slower one ten times as fast as it grows. */
-    private static final int RETAINED_TO_FAST_FEED_BYTES_RATIO = 40;
+    private static final int CACHED_TO_FAST_FEED_BYTES_RATIO = 20;
 
     private static final int MAX_SEARCHED_CALL_COUNT = 256;
 
@@ -132,7 +132,7 @@ final class ReaderGroup {
 
     /** Returns the encoders for which helper threads should prepare the next pages. There are none unless the feed is fast, and the group needs all of it. */
     List<PageEncoder> listEncodersToPrepare(long recentBytes) {
-        return recentBytes >= context.settings().recentBytes() / RETAINED_TO_FAST_FEED_BYTES_RATIO
+        return recentBytes >= context.settings().pageCacheBytes() / CACHED_TO_FAST_FEED_BYTES_RATIO
                 ? index.listWholePageEncoders()
                 : List.of();
     }
