@@ -42,17 +42,23 @@ select_jdk() {
 
 # Prints the JVM options of a load generator that has the arguments $@. Its collector pauses and page faults would count as the cluster's latency.
 print_generator_options() {
-  local heap_gib=$(($(getconf _NPROCESSORS_ONLN) / 2)) free_percent=45
-  heap_gib=$((heap_gib < 5 ? 5 : heap_gib > 16 ? 16 : heap_gib))
-  # Each collection scans every live call, so a high rate needs fewer of them. From 30 GiB on, pointers are not compressed.
-  if [[ $* =~ --scale[=\ ]([0-9]+) ]] && ((10#${BASH_REMATCH[1]} > 4)); then
-    heap_gib=$((heap_gib > 14 ? 29 : 2 * heap_gib)) free_percent=30
-  fi
+  local core_count heap_gib scale=1 partition_count=1
+  core_count=$(getconf _NPROCESSORS_ONLN)
+  heap_gib=$((core_count < 10 ? 5 : core_count > 32 ? 16 : core_count / 2))
+  [[ ! $* =~ --scale[=\ ]([0-9]+) ]] || scale=$((10#${BASH_REMATCH[1]}))
+  [[ ! $* =~ --partitions[=\ ]([0-9]+) ]] || partition_count=$((10#${BASH_REMATCH[1]}))
   local collector="ShenandoahGC -XX:ShenandoahGCMode=generational -XX:+UnlockExperimentalVMOptions"
   collector+=" -XX:ShenandoahGenerationalMaxTenuringAge=1 -XX:ShenandoahControlIntervalMin=10"
   # By default, the first cycles start with 70% of the heap free, and those of the old generation at 10% of the heap.
-  collector+=" -XX:ShenandoahInitFreeThreshold=$free_percent -XX:ShenandoahIgnoreOldGrowthBelowPercentage=50"
-  if [[ $(<"$JAVA_HOME/release") == *'IMPLEMENTOR="Oracle'* ]]; then
+  collector+=" -XX:ShenandoahIgnoreOldGrowthBelowPercentage=50 -XX:ShenandoahInitFreeThreshold=$((scale > 4 ? 30 : 45))"
+  if ((scale > 4)); then
+    heap_gib=$((heap_gib > 14 ? 29 : 2 * heap_gib)) # From 30 GiB on, pointers are not compressed.
+  fi
+  if ((scale > 4 * partition_count)); then
+    # A concurrent cycle would slow the checker for seconds, which adds more latency than short pauses. See journal/decisions/generator-collector.md.
+    collector="G1GC -Xmn400m -XX:MaxTenuringThreshold=0 -XX:InitiatingHeapOccupancyPercent=70"
+    collector+=" -XX:ParallelGCThreads=$(((core_count + 1) / 2)) -XX:ConcGCThreads=$(((core_count + 15) / 16))"
+  elif [[ $(<"$JAVA_HOME/release") == *'IMPLEMENTOR="Oracle'* ]]; then
     collector=ZGC # Oracle's builds have no Shenandoah.
   fi
   echo "-XX:+Use$collector -XX:+UseTransparentHugePages -XX:+UseCompactObjectHeaders" \
