@@ -76,6 +76,11 @@ final class RelayedConnection {
         @Override
         public void channelRead(ChannelHandlerContext context, Object message) {
             var buffer = (ByteBuf) message;
+            if (outbound == null) {
+                // Netty reads a paused socket when its peer closes it. That dialer has not reached the listener.
+                buffer.release();
+                return;
+            }
             long transmissionNanos = 0;
             long delayNanos = 0;
             for (SlowLink link : route.listSlowLinks(fromDialer)) {
