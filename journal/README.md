@@ -164,6 +164,7 @@ the code and names the tests of its time; [the manual](../README.md#documentatio
 [generator-profile](decisions/generator-profile.md),
 [generator-cache-misses](decisions/generator-cache-misses.md),
 [generator-scaling](decisions/generator-scaling.md),
+[generator-collector](decisions/generator-collector.md),
 [divided-checking](decisions/divided-checking.md),
 [backlog-workloads](decisions/backlog-workloads.md),
 [benchmark-runner](decisions/benchmark-runner.md),
