@@ -28,6 +28,9 @@ final class AdmissionQueue {
     /** A small tenant's requests of a stall of 2 s arrive at once, and must fit in its reservation. */
     private static final double MIN_TENANT_RATE = 10;
 
+    /** Another tenant's surge can stall the clients or the loop for this long, and the requests of that time then arrive at once. */
+    private static final double STALL_SECONDS = 2;
+
     private final RateLimit limit;
     private final Policy policy;
     private final int maxLength;
@@ -39,7 +42,9 @@ final class AdmissionQueue {
 
     private double shareIntervalSeconds;
     private Floors floors = new Floors(0, 0);
-    private @Nullable String firstSurgingTenantId;
+    /** The tenant whose queue has been the longest, against its baseline, in its present surge. */
+    private @Nullable Tenant surgingTenant;
+
     private long overflowCount;
     private long surgeEndMicros = Long.MIN_VALUE;
 
@@ -113,6 +118,9 @@ final class AdmissionQueue {
         final Map<ShareKey, Sender> senders = new HashMap<>();
         final ArrayDeque<Sender> waitingSenders = new ArrayDeque<>(0);
 
+        /** The longest queue of the present surge, in seconds of the baseline. */
+        double maxQueuedSeconds;
+
         Tenant(String id) {
             super(MIN_TENANT_RATE);
             this.id = id;
@@ -126,7 +134,14 @@ final class AdmissionQueue {
         /** The stall that one tenant's surge causes also fills the others' queues, and their retries would then keep them filled. */
         @Override
         boolean hasSurgeFloor(long nowMicros) {
-            return id.equals(firstSurgingTenantId) && super.hasSurgeFloor(nowMicros);
+            return equals(surgingTenant) && super.hasSurgeFloor(nowMicros);
+        }
+
+        @Override
+        void updateReservation(long nowMicros) {
+            boolean otherTenantSurges = hasSurge(nowMicros) && !equals(surgingTenant);
+            reservation.setBaselineBurstSeconds(otherTenantSurges ? STALL_SECONDS : RateLimit.BASELINE_BURST_SECONDS);
+            super.updateReservation(nowMicros);
         }
     }
 
@@ -228,9 +243,10 @@ final class AdmissionQueue {
             Problem quotaRefusal = stage.checkQuota(tenant.id, nowMicros);
             limited |= quotaRefusal == null;
             if (checkTimeouts(tenant, quotaRefusal, nowMicros) && quotaRefusal == null) {
-                Tenant first = tenants.get(firstSurgingTenantId);
-                if (first == null || !first.hasSurgeFloor(nowMicros)) {
-                    firstSurgingTenantId = tenant.id;
+                if (surgingTenant == null
+                        || !surgingTenant.hasSurgeFloor(nowMicros)
+                        || tenant.maxQueuedSeconds > surgingTenant.maxQueuedSeconds) {
+                    surgingTenant = tenant;
                 }
                 surgeEndMicros = nowMicros + policy.surgeMicros();
             }
@@ -321,7 +337,10 @@ final class AdmissionQueue {
 
     private boolean checkTimeouts(Tenant tenant, @Nullable Problem quotaRefusal, long nowMicros) {
         boolean hasSurge = false;
+        boolean hadSurge = nowMicros < tenant.surgeEndMicros;
+        int length = 0;
         for (Sender sender : tenant.waitingSenders) {
+            length += sender.attempts.getLength();
             if (sender.attempts.checkTimeouts(quotaRefusal, nowMicros)) {
                 hasSurge = true;
                 sender.surgeStartMicros = nowMicros < sender.surgeEndMicros ? sender.surgeStartMicros : nowMicros;
@@ -329,6 +348,9 @@ final class AdmissionQueue {
                 tenant.surgeEndMicros = sender.surgeEndMicros;
             }
         }
+        tenant.maxQueuedSeconds = Math.max(
+                hadSurge ? tenant.maxQueuedSeconds : 0,
+                length / (tenant.reservation.getBaselineRate() + MIN_TENANT_RATE));
         tenant.waitingSenders.removeIf(sender -> !sender.hasWaiters());
         return hasSurge;
     }

@@ -14,7 +14,7 @@ final class RateLimit {
     private static final double BASELINE_SECONDS = 10;
     private static final double BURST_SECONDS = 0.05;
     /** The baseline may arrive in a burst of this length, as it does after a pause. */
-    private static final double BASELINE_BURST_SECONDS = 0.5;
+    static final double BASELINE_BURST_SECONDS = 0.5;
 
     /** The requests for a shard may have waited this long for its new owner. */
     private static final double CREDIT_SECONDS = 2;
@@ -24,6 +24,7 @@ final class RateLimit {
     private final double minRate;
     private final double recentSeconds;
     private final TokenBucket tokens;
+    private double baselineBurstSeconds = BASELINE_BURST_SECONDS;
     private double recentRate;
     private double baselineRate;
     private double baselineAgeSeconds;
@@ -62,6 +63,11 @@ final class RateLimit {
 
     double getBaselineRate() {
         return baselineRate;
+    }
+
+    /** Takes effect with the next {@link #updateRate}. */
+    void setBaselineBurstSeconds(double seconds) {
+        baselineBurstSeconds = seconds;
     }
 
     void raiseBaselineRate(double minBaselineRate) {
@@ -111,7 +117,7 @@ final class RateLimit {
      */
     void updateRate(double factor, double floorFactor, long nowMicros) {
         double rate = Math.max((recentRate + minRate) * factor, (baselineRate + minRate) * floorFactor);
-        double baselineBurstCount = (baselineRate + minRate) * Math.min(1, floorFactor) * BASELINE_BURST_SECONDS;
+        double baselineBurstCount = (baselineRate + minRate) * Math.min(1, floorFactor) * baselineBurstSeconds;
         tokens.setRate(rate / 1e6, 1 + Math.max(rate * BURST_SECONDS, baselineBurstCount), nowMicros);
     }
 
