@@ -227,9 +227,9 @@ public final class ShardHost implements StateMachine.Factory {
 
     private final class AttemptDispatcher implements LocalShards {
         @Override
-        public void handleAttempt(Attempt attempt) {
+        public void handleAttempt(String originId, Attempt attempt) {
             Loop loop = selectLoop(attempt.getRequest().getShard());
-            loop.link().postToLoop(new PostedAttempt(loop, attempt));
+            loop.link().postToLoop(new PostedAttempt(loop, originId, attempt));
         }
 
         @Override
@@ -245,10 +245,10 @@ public final class ShardHost implements StateMachine.Factory {
     }
 
     /** Runs {@code attempt} on {@code loop}, and returns its reply to the core thread. */
-    private record PostedAttempt(Loop loop, Attempt attempt) implements Attempt, Runnable {
+    private record PostedAttempt(Loop loop, String originId, Attempt attempt) implements Attempt, Runnable {
         @Override
         public void run() {
-            loop.shards().dispatchAttempt(this);
+            loop.shards().dispatchRoutedAttempt(originId, this);
         }
 
         @Override
@@ -259,6 +259,11 @@ public final class ShardHost implements StateMachine.Factory {
         @Override
         public void sendReply(Reply reply) {
             loop.link().postToCore(() -> attempt.sendReply(reply));
+            if (reply instanceof Reply.Serving) {
+                loop.shards().removeFence(originId, getRequest().getShard());
+            } else if (reply instanceof Reply.Interrupted) {
+                loop.shards().addFence(originId, getRequest().getShard());
+            }
         }
 
         @Override
@@ -269,6 +274,7 @@ public final class ShardHost implements StateMachine.Factory {
         @Override
         public void sendRedirect() {
             loop.link().postToCore(attempt::sendRedirect);
+            loop.shards().addFence(originId, getRequest().getShard());
         }
     }
 }

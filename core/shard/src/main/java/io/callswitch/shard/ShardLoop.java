@@ -1,5 +1,6 @@
 package io.callswitch.shard;
 
+import io.callswitch.shard.routing.OriginFences;
 import io.callswitch.protocol.CallIds;
 import io.callswitch.protocol.ClusterSetting;
 import io.callswitch.protocol.InstanceKey;
@@ -53,6 +54,7 @@ final class ShardLoop {
     private final LoopLeases leases;
     private final Int2ObjectMap<ShardReplica> replicas = new Int2ObjectLinkedOpenHashMap<>();
     private final Int2ObjectMap<ShardOwner> owners = new Int2ObjectLinkedOpenHashMap<>();
+    private final OriginFences fences = new OriginFences();
     private boolean serving;
 
     private final int loopIndex;
@@ -168,7 +170,27 @@ final class ShardLoop {
         return sum;
     }
 
-    void dispatchAttempt(Attempt attempt) {
+    void dispatchRoutedAttempt(String originId, Attempt attempt) {
+        ShardRequest request = attempt.getRequest();
+        if (fences.hasFence(originId, request.getShard()) && !request.isProbe()) {
+            attempt.sendRedirect();
+        } else {
+            dispatchAttempt(attempt);
+        }
+    }
+
+    /** See {@link OriginFences}. */
+    void addFence(String originId, int shard) {
+        if (fences.addFence(originId, shard)) {
+            admission.redirectActions(shard);
+        }
+    }
+
+    void removeFence(String originId, int shard) {
+        fences.removeFence(originId, shard);
+    }
+
+    private void dispatchAttempt(Attempt attempt) {
         if (owners.containsKey(attempt.getRequest().getShard())) {
             admission.submitAttempt(attempt);
         } else {

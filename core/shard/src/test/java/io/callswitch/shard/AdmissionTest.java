@@ -137,6 +137,31 @@ class AdmissionTest {
     }
 
     @Test
+    void keepsOrderOfWaitingCommandsWhenOwnerStopsServingBriefly() {
+        String floodedId = cluster.createCallIn(0).getCallId();
+        runFlows(2, createUpdates("flood", floodedId, 100));
+        delayLinks(60_000);
+        runFlows(0.5, createUpdates("flood", floodedId, 100));
+        List<Response<CommandResult>> flood = Stream.generate(
+                        () -> cluster.sendCommandAs("flood", floodedId, cluster.createUpdate()))
+                .limit(1500)
+                .toList();
+        cluster.runFor(SECOND / 4);
+
+        String ownerId = cluster.getOwnerId(0);
+        cluster.getNode(ownerId).setDraining(true);
+        cluster.runFor(30_000);
+        cluster.getNode(ownerId).setDraining(false);
+
+        assertThat(flood.getLast().isDone()).isFalse();
+        cluster.network.setConditions(LinkConditions.createDefault());
+        assertThat(flood.stream()
+                        .map(response -> response.awaitValue().getSequence())
+                        .toList())
+                .isSorted();
+    }
+
+    @Test
     void refusesNewCallsOfOnlyTheApplicationWhoseCommandsKeepWaiting() {
         List<RequestFlow> floods = IntStream.range(0, TestCluster.SHARD_COUNT)
                 .mapToObj(shard ->

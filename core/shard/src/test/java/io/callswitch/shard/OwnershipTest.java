@@ -51,6 +51,20 @@ class OwnershipTest {
     }
 
     @Test
+    void keepsOrderOfRequestsThatArriveAfterBriefPauseOfService() {
+        var responses = new ArrayList<Response<CommandResult>>();
+        for (int index = 0; index < 200; index++) {
+            responses.add(cluster.sendCommand(callId, cluster.createUpdate()));
+            cluster.runFor(50);
+            cluster.getNode(ownerId).setDraining(index >= 100 && index < 103);
+        }
+
+        assertThat(responses)
+                .extracting(response -> response.awaitValue().getSequence())
+                .isEqualTo(LongStream.range(2, 202).boxed().toList());
+    }
+
+    @Test
     void proposesNothingWhileDrained() {
         cluster.getNode(ownerId).setDraining(true);
         assertRefusedAsOffline(GATEWAY);

@@ -1,5 +1,6 @@
 package io.callswitch.shard.admission;
 
+import java.util.List;
 import io.callswitch.protocol.ErrorCode;
 import io.callswitch.protocol.Problem;
 import io.callswitch.protocol.proto.Command;
@@ -232,6 +233,15 @@ final class AdmissionQueue {
         while (hasRun) {
             hasRun = tryRunNextAttempt(nowMicros);
         }
+    }
+
+    /** Moves the waiting attempts for {@code shard} that have an order to {@code removedAttempts}. */
+    void removeAttempts(int shard, List<Attempt> removedAttempts) {
+        for (Tenant tenant : waitingTenants) {
+            tenant.waitingSenders.forEach(sender -> sender.attempts.removeAttempts(shard, removedAttempts));
+            tenant.waitingSenders.removeIf(sender -> !sender.hasWaiters());
+        }
+        waitingTenants.removeIf(tenant -> !tenant.hasWaiters());
     }
 
     /** Ends an interval of {@code seconds}, and checks the timeouts. */

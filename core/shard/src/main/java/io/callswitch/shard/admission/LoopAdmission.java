@@ -1,5 +1,6 @@
 package io.callswitch.shard.admission;
 
+import java.util.ArrayList;
 import io.callswitch.calls.Commands;
 import io.callswitch.protocol.Problem;
 import io.callswitch.protocol.proto.Command;
@@ -173,6 +174,14 @@ public final class LoopAdmission {
         if (!queue.isEmpty()) {
             runTask.requestRun();
         }
+    }
+
+    /** Redirects the commands and signals that wait for {@code shard}. */
+    public void redirectActions(int shard) {
+        List<Attempt> attempts = new ArrayList<>();
+        conferences.removeAttempts(shard, attempts);
+        actions.removeAttempts(shard, attempts);
+        attempts.forEach(Attempt::sendRedirect);
     }
 
     /** Call it when the loop gains or loses a shard. It may have had no other, so a shard's baseline is the mean of the node. */

@@ -1,5 +1,7 @@
 package io.callswitch.shard.admission;
 
+import java.util.function.Predicate;
+import java.util.List;
 import io.callswitch.protocol.Problem;
 import io.callswitch.shard.routing.Attempt;
 import java.util.ArrayDeque;
@@ -39,6 +41,13 @@ final class WaitingActions implements WaitingAttempts {
     @Override
     public Attempt removeNextAttempt() {
         return waiters.removeFirst().attempt();
+    }
+
+    @Override
+    public void removeAttempts(int shard, List<Attempt> removedAttempts) {
+        Predicate<Waiter> isForShard = waiter -> waiter.attempt().getRequest().getShard() == shard;
+        waiters.stream().filter(isForShard).map(Waiter::attempt).forEach(removedAttempts::add);
+        waiters.removeIf(isForShard);
     }
 
     @Override

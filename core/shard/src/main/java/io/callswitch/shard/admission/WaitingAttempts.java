@@ -1,5 +1,6 @@
 package io.callswitch.shard.admission;
 
+import java.util.List;
 import io.callswitch.protocol.Problem;
 import io.callswitch.shard.routing.Attempt;
 import org.jspecify.annotations.Nullable;
@@ -11,6 +12,9 @@ interface WaitingAttempts {
     void addAttempt(Attempt attempt, long nowMicros);
 
     Attempt removeNextAttempt();
+
+    /** Moves the attempts for {@code shard} to {@code removedAttempts}, if they must keep their order. */
+    default void removeAttempts(int shard, List<Attempt> removedAttempts) {}
 
     /**
      * Applies the timeouts, and returns whether the queue shows a surge of its sender.

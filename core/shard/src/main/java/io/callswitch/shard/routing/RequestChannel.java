@@ -80,7 +80,7 @@ public final class RequestChannel {
     /** Sends one attempt. A local one runs at once, to join this cycle's log batch; its reply still comes later. */
     void sendRequest(String nodeId, long number, ShardRequest request) {
         if (nodeId.equals(environment.nodeId())) {
-            runAttempt(new RoutedAttempt(this, nodeId, number, request));
+            runAttempt(nodeId, new RoutedAttempt(this, nodeId, number, request));
             return;
         }
         WireWriter output = outbox.obtainBuilder(nodeId, request.estimateSizeBytes()).requests;
@@ -142,7 +142,7 @@ public final class RequestChannel {
                     this, senderId, requests.readRawFixed64(), RequestCodec.readRequest(requests, (int)
                             requests.readRawVarint()));
             if (batch.getReceiverInstance() == instanceId) {
-                runAttempt(attempt);
+                runAttempt(senderId, attempt);
             } else if (batch.getReceiverInstance() == 0) {
                 attempt.sendRedirect();
             } else {
@@ -162,11 +162,11 @@ public final class RequestChannel {
         outbox.obtainBuilder(nodeId, 0);
     }
 
-    private void runAttempt(Attempt attempt) {
+    private void runAttempt(String originId, Attempt attempt) {
         if (localShards == null) {
             attempt.sendRedirect();
         } else {
-            localShards.handleAttempt(attempt);
+            localShards.handleAttempt(originId, attempt);
         }
     }
 
