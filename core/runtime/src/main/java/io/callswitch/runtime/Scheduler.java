@@ -124,6 +124,11 @@ public interface Scheduler {
     /** Announces work for the child loops that would be over before their measured load showed it. */
     default void expectBurst() {}
 
+    /** Returns whether other processes leave this one about one CPU or less. Any thread may call this. */
+    default boolean lacksCpus() {
+        return false;
+    }
+
     /** Returns how many other threads now run this one's child loops. */
     default int getChildThreadCount() {
         return 0;

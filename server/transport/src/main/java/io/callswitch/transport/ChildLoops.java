@@ -1,6 +1,7 @@
 package io.callswitch.transport;
 
 import io.callswitch.runtime.Scheduler;
+import io.callswitch.transport.affinity.ThreadPinning;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -189,6 +190,9 @@ final class ChildLoops implements AutoCloseable {
                         (double) (parentMicros - sampledParentMicros) / elapsedMicros,
                         (double) (loopMicros - sampledLoopMicros) / elapsedMicros),
                 elapsedMicros);
+        if (ThreadPinning.lacksCpus()) {
+            policy.useNoThread();
+        }
         policy.addSyncSample((double) parent.getMeanSyncMicros() / Math.max(1, parent.getMinRoundIntervalMicros()));
         threadCount = policy.getThreadCount();
         parent.getRoundClock().setLoadFactor(policy.getIntervalFactor());

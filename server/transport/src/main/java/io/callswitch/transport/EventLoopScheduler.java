@@ -2,6 +2,7 @@ package io.callswitch.transport;
 
 import io.callswitch.runtime.Scheduler;
 import io.callswitch.runtime.Worker;
+import io.callswitch.transport.affinity.ThreadPinning;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
 import java.security.SecureRandom;
@@ -272,6 +273,11 @@ public final class EventLoopScheduler implements Scheduler, AutoCloseable {
     /** Sets the size of the result of {@link #createChildLoops}. */
     public void setChildLoopCount(int count) {
         childLoopCount = count;
+    }
+
+    @Override
+    public boolean lacksCpus() {
+        return ThreadPinning.lacksCpus();
     }
 
     @Override

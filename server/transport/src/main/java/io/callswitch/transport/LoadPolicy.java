@@ -81,6 +81,13 @@ final class LoadPolicy {
         startPeriod(step.compareTo(Step.THREADS) < 0 ? Step.THREADS : step);
     }
 
+    /** Returns to the parent's thread. Its busy time then includes the wait for a CPU, which neither threads nor longer rounds shorten. */
+    void useNoThread() {
+        if (step.compareTo(Step.THREADS) >= 0) {
+            startPeriod(Step.INLINE_LONG_ROUNDS);
+        }
+    }
+
     /** Takes the recent duration of a sync, as a share of the shortest interval. */
     void addSyncSample(double syncShare) {
         meanSyncShare += SYNC_SAMPLE_WEIGHT * (Math.min(syncShare, 2 * SLOW_SYNC_SHARE) - meanSyncShare);

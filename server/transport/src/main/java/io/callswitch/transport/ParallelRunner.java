@@ -72,7 +72,7 @@ final class ParallelRunner implements AutoCloseable {
 
     int countParts(long estimatedMicros) {
         long partCount = Math.min(estimatedMicros / PART_MICROS, (long) MAX_PARTS_PER_THREAD * threadCount);
-        return partCount < MIN_PART_COUNT ? 1 : (int) partCount;
+        return partCount < MIN_PART_COUNT || ThreadPinning.lacksCpus() ? 1 : (int) partCount;
     }
 
     /** Returns when every part has finished. {@code part} must not throw. */

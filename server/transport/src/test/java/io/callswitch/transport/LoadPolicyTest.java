@@ -54,6 +54,15 @@ class LoadPolicyTest {
     }
 
     @Test
+    void leavesItsThreadsAndLongestRoundsOnRequest() {
+        addSamples(30, 0.9, 0.9);
+        policy.useNoThread();
+
+        assertThat(policy.getThreadCount()).isZero();
+        assertThat(policy.getIntervalFactor()).isEqualTo(2);
+    }
+
+    @Test
     void returnsToShortRoundsWithinTwoSecondsOfASurge() {
         addSamples(30, 0.9, 3.6);
         addSamples(20, 0.1, 0.1);

@@ -19,6 +19,7 @@ public final class SimulatedMachine {
     private final Map<String, Double> stoppedProcessCounters = new TreeMap<>();
     private DelayRange workerDelay = new DelayRange(50, 1_000);
     private long wallOffsetMicros = WALL_ORIGIN_MICROS;
+    private boolean lacksCpus;
     private boolean saturated;
     private long saturatedMicros;
     private double stealFraction;
@@ -123,6 +124,15 @@ public final class SimulatedMachine {
         saturatedMicros = getSaturatedMicros();
         saturationChangeMicros = simulation.getNowMicros();
         saturated = newSaturated;
+    }
+
+    /** Sets only what the machine's schedulers report. */
+    public void setLacksCpus(boolean newLacksCpus) {
+        lacksCpus = newLacksCpus;
+    }
+
+    boolean lacksCpus() {
+        return lacksCpus;
     }
 
     long getSaturatedMicros() {

@@ -45,6 +45,11 @@ final class SimulatedScheduler implements Scheduler {
     }
 
     @Override
+    public boolean lacksCpus() {
+        return process.getMachine().lacksCpus();
+    }
+
+    @Override
     public double sampleStealFraction() {
         return process.getMachine().getStealFraction();
     }

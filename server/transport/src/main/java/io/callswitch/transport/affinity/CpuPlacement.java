@@ -41,6 +41,9 @@ final class CpuPlacement {
     private static final int MIN_BACKOFF_PERIOD_COUNT = 8;
     private static final int MAX_BACKOFF_PERIOD_COUNT = 1024;
 
+    /** With fewer CPUs, work on further threads costs more in hand-offs than it gains. See journal/decisions/surges-with-no-idle-cpu.md. */
+    private static final double MIN_PARALLEL_CPU_COUNT = 1.6;
+
     private final KernelScheduler kernel;
     private final CpuClaims claims;
     private final Map<Integer, Loop> loopsByThreadId = new LinkedHashMap<>();
@@ -54,6 +57,8 @@ final class CpuPlacement {
     private Map<Integer, Long> idleNanosByCpu = Map.of();
     private BitSet previousClaimedCpus = new BitSet();
     private final AtomicInteger pinnedLoopCount = new AtomicInteger();
+    private long processNanos;
+    private volatile boolean lacksCpus;
 
     private static final class Loop {
         ThreadTimes times = new ThreadTimes(0, 0);
@@ -85,6 +90,11 @@ final class CpuPlacement {
         return pinnedLoopCount.get();
     }
 
+    /** Returns whether the CPU time of this process and the idle time of its CPUs together have been too little for parallel work. */
+    boolean lacksCpus() {
+        return lacksCpus;
+    }
+
     /** Runs once a period, {@code elapsedNanos} after its previous run. */
     synchronized void updatePlacement(long elapsedNanos) throws IOException {
         BitSet currentCpus = kernel.readAffinity(kernel.getMainThreadId());
@@ -100,8 +110,11 @@ final class CpuPlacement {
         }
         BitSet claimedCpus = claims.findClaimedCpus(allowedCpus);
         if (loopsByThreadId.values().stream().anyMatch(loop -> loop.utilization >= MIN_UTILIZATION_TO_STAY)) {
-            updateClaims(sampleCpus(elapsedNanos), claimedCpus);
+            Map<Integer, Double> utilizationByCpu = sampleCpus(elapsedNanos);
+            sampleCpuSupply(utilizationByCpu, elapsedNanos);
+            updateClaims(utilizationByCpu, claimedCpus);
         } else {
+            lacksCpus = false;
             idleNanosByCpu = Map.of();
         }
         if (!claimedCpus.isEmpty() || !masksByThreadId.isEmpty()) {
@@ -154,6 +167,14 @@ final class CpuPlacement {
             }
         });
         return utilizationByCpu;
+    }
+
+    private void sampleCpuSupply(Map<Integer, Double> utilizationByCpu, long elapsedNanos) {
+        long previousNanos = processNanos;
+        processNanos = kernel.readProcessNanos();
+        double idleCount = utilizationByCpu.size() - sumSharedLoad(utilizationByCpu, new BitSet());
+        lacksCpus = !utilizationByCpu.isEmpty()
+                && idleCount + (double) (processNanos - previousNanos) / elapsedNanos < MIN_PARALLEL_CPU_COUNT;
     }
 
     /** Also updates {@code claimedCpus}. */

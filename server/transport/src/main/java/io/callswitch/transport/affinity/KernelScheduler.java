@@ -21,5 +21,8 @@ interface KernelScheduler {
     /** Throws {@link java.nio.file.NoSuchFileException} if the thread has ended. */
     ThreadTimes readThreadTimes(int threadId) throws IOException;
 
+    /** Returns the CPU time of all threads, including those that have ended. */
+    long readProcessNanos();
+
     Map<Integer, Long> readIdleNanosByCpu() throws IOException;
 }

@@ -52,6 +52,12 @@ public final class ThreadPinning {
         return current == null ? 0 : current.getPinnedLoopCount();
     }
 
+    /** See {@link CpuPlacement#lacksCpus}. */
+    public static boolean lacksCpus() {
+        CpuPlacement current = placement;
+        return current != null && current.lacksCpus();
+    }
+
     private static void updateCurrentThread(ObjIntConsumer<CpuPlacement> update) {
         CpuPlacement current = placement;
         if (current != null) {

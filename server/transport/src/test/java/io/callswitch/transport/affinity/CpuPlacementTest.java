@@ -11,6 +11,8 @@ import java.util.Objects;
 import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class CpuPlacementTest {
     private static final long PERIOD_NANOS = 1_000_000;
@@ -147,6 +149,19 @@ class CpuPlacementTest {
         assertThat(placement.getPinnedLoopCount()).isZero();
     }
 
+    @ParameterizedTest
+    @CsvSource({"0.8, 0.05, true", "0.8, 0.2, false", "2, 0, false"})
+    void lacksCpusOnlyIfItsOwnAndTheIdleOnesAreFew(double processCpuCount, double idleShare, boolean expected)
+            throws IOException {
+        machine.processCpuCount = processCpuCount;
+        machine.idleShare = idleShare;
+        runPeriods(1);
+        assertThat(placement.lacksCpus()).as("before the first sample").isFalse();
+
+        runPeriods(1);
+        assertThat(placement.lacksCpus()).isEqualTo(expected);
+    }
+
     private void runPeriods(int count) throws IOException {
         for (int period = 0; period < count; period++) {
             machine.advanceTime();
@@ -167,10 +182,13 @@ class CpuPlacementTest {
         double utilization = 0.5;
         double queuedShare;
         double idleShare = 0.9;
+        double processCpuCount;
+        private long processNanos;
         private final Map<Integer, Long> idleNanosByCpu = new HashMap<>();
         private ThreadTimes loopTimes = new ThreadTimes(0, 0);
 
         void advanceTime() {
+            processNanos += (long) (processCpuCount * PERIOD_NANOS);
             long runNanos = (long) (utilization * PERIOD_NANOS);
             loopTimes = new ThreadTimes(
                     loopTimes.runNanos() + runNanos, loopTimes.queuedNanos() + (long) (queuedShare * runNanos));
@@ -205,6 +223,11 @@ class CpuPlacementTest {
                 throw new NoSuchFileException("thread " + threadId);
             }
             return loopTimes;
+        }
+
+        @Override
+        public long readProcessNanos() {
+            return processNanos;
         }
 
         @Override
