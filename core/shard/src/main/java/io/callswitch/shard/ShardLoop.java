@@ -1,6 +1,5 @@
 package io.callswitch.shard;
 
-import io.callswitch.shard.routing.OriginFences;
 import io.callswitch.protocol.CallIds;
 import io.callswitch.protocol.ClusterSetting;
 import io.callswitch.protocol.InstanceKey;
@@ -28,6 +27,7 @@ import io.callswitch.shard.owner.join.JoinChannel;
 import io.callswitch.shard.proto.TrunkProgress;
 import io.callswitch.shard.publication.FeedChannel;
 import io.callswitch.shard.routing.Attempt;
+import io.callswitch.shard.routing.OriginFences;
 import io.callswitch.shard.routing.Reply;
 import io.callswitch.shard.routing.ShardRequest;
 import io.callswitch.shard.state.ShardState;

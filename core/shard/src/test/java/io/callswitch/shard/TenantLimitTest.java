@@ -339,6 +339,44 @@ class TenantLimitTest {
         assertThat(other.results).hasSizeGreaterThan(950);
     }
 
+    @Test
+    void refusesSurgeWithinQuarterOfSecondOnMachinesWithNoIdleCpu() {
+        setLimits(TenantRecord.newBuilder());
+        runFlows(20, createCalls(OTHER, 500));
+        TestCluster.SWITCH_IDS.forEach(id -> {
+            cluster.getMachine(id).setSaturated(true);
+            cluster.getMachine(id).setLacksCpus(true);
+        });
+        cluster.network.setConditions(LinkConditions.createDefault().withDelay(12_000, 12_000));
+        RequestFlow other = createCalls(OTHER, 500);
+        runFlows(0.3, other);
+        RequestFlow flood = createCalls(ACME, 20_000);
+
+        runFlows(0.25, flood, other);
+        assertThat(flood.refusals).hasSizeGreaterThan(2500);
+
+        runFlows(1, flood, other);
+        assertThat(other.refusals).isEmpty();
+    }
+
+    @Test
+    void keepsTheFloorOfTenantWhoseQueueFillsJustBeforeSurgeOfAnother() {
+        setLimits(TenantRecord.newBuilder());
+        runFlows(20, createCalls(OTHER, 500));
+        TestCluster.SWITCH_IDS.forEach(id -> cluster.getMachine(id).setSaturated(true));
+        cluster.network.setConditions(LinkConditions.createDefault().withDelay(12_000, 12_000));
+        runFlows(0.3, createCalls(OTHER, 500));
+        RequestFlow burst = createCalls(OTHER, 25_000);
+        runFlows(0.02, burst);
+        RequestFlow flood = createCalls(ACME, 20_000);
+        RequestFlow other = createCalls(OTHER, 500);
+
+        runFlows(2, flood, other);
+
+        assertThat(flood.refusals).hasSizeGreaterThan(30_000);
+        assertThat(other.refusals).isEmpty();
+    }
+
     private void setLimits(TenantRecord.Builder limits) {
         Map<String, TenantRecord> tenants = new TreeMap<>(Map.of(
                 Tenants.DEFAULT,

@@ -1,6 +1,5 @@
 package io.callswitch.shard.admission;
 
-import java.util.List;
 import io.callswitch.protocol.ErrorCode;
 import io.callswitch.protocol.Problem;
 import io.callswitch.protocol.proto.Command;
@@ -9,6 +8,7 @@ import io.callswitch.shard.routing.ShardRequest;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -31,6 +31,8 @@ final class AdmissionQueue {
 
     /** Another tenant's surge can stall the clients or the loop for this long, and the requests of that time then arrive at once. */
     private static final double STALL_SECONDS = 2;
+
+    private static final int MIN_LONG_QUEUE_LENGTH = 64;
 
     private final RateLimit limit;
     private final Policy policy;
@@ -141,7 +143,8 @@ final class AdmissionQueue {
         @Override
         void updateReservation(long nowMicros) {
             boolean otherTenantSurges = hasSurge(nowMicros) && !equals(surgingTenant);
-            reservation.setBaselineBurstSeconds(otherTenantSurges ? STALL_SECONDS : RateLimit.BASELINE_BURST_SECONDS);
+            reservation.setBaselineBurstSeconds(
+                    otherTenantSurges ? STALL_SECONDS : RateLimit.BASELINE_BURST_SECONDS, nowMicros);
             super.updateReservation(nowMicros);
         }
     }
@@ -232,6 +235,18 @@ final class AdmissionQueue {
         boolean hasRun = !isEmpty();
         while (hasRun) {
             hasRun = tryRunNextAttempt(nowMicros);
+        }
+    }
+
+    /** Ends the wait for a higher limit of each sender whose queue is longer than a stall could make it. */
+    void shortenTimeoutsOfLongQueues(long nowMicros) {
+        for (Tenant tenant : waitingTenants) {
+            for (Sender sender : tenant.waitingSenders) {
+                if (sender.attempts.getLength()
+                        > STALL_SECONDS * sender.reservation.getBaselineRate() + MIN_LONG_QUEUE_LENGTH) {
+                    sender.attempts.shortenTimeouts(nowMicros);
+                }
+            }
         }
     }
 

@@ -1,6 +1,5 @@
 package io.callswitch.shard.admission;
 
-import java.util.ArrayList;
 import io.callswitch.calls.Commands;
 import io.callswitch.protocol.Problem;
 import io.callswitch.protocol.proto.Command;
@@ -13,6 +12,7 @@ import io.callswitch.shard.admission.AdmissionQueue.Policy;
 import io.callswitch.shard.routing.Attempt;
 import io.callswitch.shard.routing.ShardRequest;
 import io.callswitch.shard.tenant.LoopLeases;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -266,6 +266,10 @@ public final class LoopAdmission {
                         FLOOR_FACTOR * RateLimit.computeFactor(lastingDelay / FLOOR_TARGET, /* maxFactor= */ 1),
                         SURGE_FLOOR_FACTOR * RateLimit.computeFactor(surgeDelay / SURGE_TARGET, /* maxFactor= */ 1)),
                 nowMicros);
+        if (ownDelay >= 1 && node.lacksCpus()) {
+            // Until the first refusal, the entry nodes parse and forward every new call.
+            calls.shortenTimeoutsOfLongQueues(nowMicros);
+        }
         double maxCallRate = shards.getMaxCallRate();
         maxCallRateTokens.setRate(maxCallRate / 1e6, 1 + maxCallRate * MAX_CALL_RATE_BURST_SECONDS, nowMicros);
     }

@@ -30,8 +30,8 @@ public final class NodeLoad {
     /** Rounds get this long only while the threads would be nearly full with shorter ones. */
     private static final int SATURATED_ROUND_FACTOR = 4;
 
-    /** A commit takes most of a round even with no queue, so this part of a longer round is no delay. */
-    private static final double ROUND_ALLOWANCE = 0.8;
+    /** A commit waits for a round of its owner and one of a follower, so this multiple of a round's added length is no queueing. */
+    private static final double ROUND_ALLOWANCE = 1.7;
 
     // coldTargetFactor decays with both the events and the time since the first one, because a restart serves a backlog
     // at full speed.
@@ -189,6 +189,10 @@ public final class NodeLoad {
 
     boolean isIdle() {
         return idle;
+    }
+
+    boolean lacksCpus() {
+        return scheduler.lacksCpus();
     }
 
     boolean isSaturated() {

@@ -65,8 +65,12 @@ final class RateLimit {
         return baselineRate;
     }
 
-    /** Takes effect with the next {@link #updateRate}. */
-    void setBaselineBurstSeconds(double seconds) {
+    /** Takes effect with the next {@link #updateRate}. An increase also covers a burst that has just arrived. */
+    void setBaselineBurstSeconds(double seconds, long nowMicros) {
+        if (seconds > baselineBurstSeconds) {
+            creditCount = baselineRate * (seconds - baselineBurstSeconds);
+            creditEndMicros = nowMicros + (long) (seconds * 1e6);
+        }
         baselineBurstSeconds = seconds;
     }
 

@@ -1,10 +1,10 @@
 package io.callswitch.shard.admission;
 
-import java.util.function.Predicate;
-import java.util.List;
 import io.callswitch.protocol.Problem;
 import io.callswitch.shard.routing.Attempt;
 import java.util.ArrayDeque;
+import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,8 +1,8 @@
 package io.callswitch.shard.admission;
 
-import java.util.List;
 import io.callswitch.protocol.Problem;
 import io.callswitch.shard.routing.Attempt;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** One sender's attempts in an {@link AdmissionQueue}. It decides their order, and what a long wait does. */
@@ -12,6 +12,9 @@ interface WaitingAttempts {
     void addAttempt(Attempt attempt, long nowMicros);
 
     Attempt removeNextAttempt();
+
+    /** Applies the timeouts of a lasting overload before any attempt has shown one. */
+    default void shortenTimeouts(long nowMicros) {}
 
     /** Moves the attempts for {@code shard} to {@code removedAttempts}, if they must keep their order. */
     default void removeAttempts(int shard, List<Attempt> removedAttempts) {}

@@ -98,6 +98,11 @@ final class WaitingCreations implements WaitingAttempts {
     }
 
     @Override
+    public void shortenTimeouts(long nowMicros) {
+        overloadEndMicros = nowMicros + OVERLOAD_MICROS;
+    }
+
+    @Override
     public boolean checkTimeouts(@Nullable Problem quotaRefusal, long nowMicros) {
         long promptMicros = quotaRefusal == null ? OVERLOAD_TIMEOUT_MICROS : QUOTA_TIMEOUT_MICROS;
         long cutoffMicros = nowMicros - (nowMicros < overloadEndMicros ? promptMicros : TIMEOUT_MICROS);
@@ -118,7 +123,7 @@ final class WaitingCreations implements WaitingAttempts {
         if (getLength() == previousLength) {
             return previousLength >= SURGE_LENGTH;
         }
-        overloadEndMicros = nowMicros + OVERLOAD_MICROS;
+        shortenTimeouts(nowMicros);
         return true;
     }
 }
