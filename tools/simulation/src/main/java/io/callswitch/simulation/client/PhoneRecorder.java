@@ -5,6 +5,7 @@ import io.callswitch.calls.json.EnumNames;
 import io.callswitch.checker.Checker;
 import io.callswitch.protocol.proto.Directive;
 import io.callswitch.protocol.proto.Signal;
+import io.callswitch.protocol.proto.SignalAck;
 import io.callswitch.protocol.proto.TrunkMessage;
 import io.callswitch.simulation.cluster.SimulatedCluster;
 import io.callswitch.testkit.SimulatedMachine;
@@ -16,8 +17,10 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -41,10 +44,12 @@ final class PhoneRecorder implements TrunkClient.Listener {
     /** A cut can keep these from ever being sent, but a corrected bill counts them. */
     private final Map<String, List<Signal>> scriptedSignalsByLegId = new HashMap<>();
 
+    private final Map<LegEpoch, NavigableMap<Long, Signal>> sentSignals = new HashMap<>();
+
     /** Set once so many clocks were wrong that their median was, after which no bill's time is compared with a phone's clock. */
     private boolean clusterTimeWrong;
 
-    /** If signals {@code mayBeLost}, one is recorded once it is confirmed, and otherwise when it is sent. */
+    /** If signals {@code mayBeLost}, one is recorded once a node acknowledges it, and otherwise when it is sent. */
     PhoneRecorder(SimulatedCluster cluster, boolean mayBeLost, Supplier<List<TrunkClient>> runningInstances) {
         this.checker = cluster.getChecker();
         this.runningInstances = runningInstances;
@@ -55,7 +60,10 @@ final class PhoneRecorder implements TrunkClient.Listener {
                 clusterTimeWrong |= message.hasDirectiveContext()
                         && Math.abs(message.getDirectiveContext().getTimeMicros() - wallMicros)
                                 > MAX_CLUSTER_TIME_ERROR_MICROS;
-                if (!mayBeLost) {
+                if (mayBeLost) {
+                    message.getSignalsList().forEach(this::addSentSignal);
+                    message.getSignalAcksList().forEach(this::recordSavedSignals);
+                } else {
                     message.getSignalsList().forEach(this::recordNewSignal);
                 }
             }
@@ -134,6 +142,25 @@ final class PhoneRecorder implements TrunkClient.Listener {
                 unusedLegIds.remove(phone.legId())));
     }
 
+    private void addSentSignal(Signal signal) {
+        sentSignals
+                .computeIfAbsent(new LegEpoch(signal.getLegId(), signal.getEpoch()), _ -> new TreeMap<>())
+                .put(signal.getSignalSequence(), signal);
+    }
+
+    /** The acknowledgment may never reach its instance, while an adopter continues the leg. */
+    private void recordSavedSignals(SignalAck ack) {
+        NavigableMap<Long, Signal> signals = sentSignals.get(new LegEpoch(ack.getLegId(), ack.getEpoch()));
+        if (signals != null && !ack.getLegUnknown() && !ack.hasFencedByEpoch()) {
+            for (Signal signal : signals.headMap(ack.getSignalSequence(), /* inclusive= */ true)
+                    .values()) {
+                if (recordNewSignal(signal)) {
+                    checker.recordSignalConfirmation(signal.getLegId(), signal.getSignalSequence());
+                }
+            }
+        }
+    }
+
     /** Returns false if this or a later signal of the leg is recorded already. */
     private boolean recordNewSignal(Signal signal) {
         if (signal.getSignalSequence() <= recordedSequencesByLegId.getOrDefault(signal.getLegId(), 0L)) {
@@ -143,4 +170,6 @@ final class PhoneRecorder implements TrunkClient.Listener {
         recordSignal(checker, signal, signal.getAppliedVersion());
         return true;
     }
+
+    private record LegEpoch(String legId, long epoch) {}
 }
