@@ -6,6 +6,7 @@ import com.fasterxml.jackson.annotation.Nulls;
 import io.callswitch.transport.HostPort;
 import io.callswitch.transport.disk.FileOperations;
 import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -113,15 +114,19 @@ public final class ConfigFiles {
     }
 
     public static ObjectNode readTree(Path file) {
+        byte[] content;
         try {
-            byte[] content = FileOperations.callUnchecked("read", file, () -> Files.readAllBytes(file));
-            return Objects.requireNonNullElseGet(MAPPER.readValue(content, ObjectNode.class), MAPPER::createObjectNode);
+            content = FileOperations.callUnchecked("read", file, () -> Files.readAllBytes(file));
         } catch (UncheckedIOException exception) {
             throw new ConfigException(String.valueOf(exception.getMessage()), exception);
+        }
+        try {
+            return Objects.requireNonNullElseGet(MAPPER.readValue(content, ObjectNode.class), MAPPER::createObjectNode);
         } catch (MismatchedInputException exception) {
             throw new ConfigException(
                     file
-                            + ": is empty or does not start with a key; expected one mapping of keys to values, as in \"key: value\"",
+                            + ": is empty or does not start with a key; expected one mapping of keys to values, as in \"key: value\""
+                            + describeNonBreakingSpace(content),
                     exception);
         } catch (JacksonException exception) {
             // The parser's indented lines quote the file, which holds secrets.
@@ -131,8 +136,17 @@ public final class ConfigFiles {
                     .filter(line -> !line.startsWith("    "))
                     .map(line -> line.replace("in reader,", "at").strip())
                     .collect(Collectors.joining(" "));
-            throw new ConfigException(file + ": " + reason, exception);
+            throw new ConfigException(file + ": " + reason + describeNonBreakingSpace(content), exception);
         }
+    }
+
+    /** Text that was copied from a web page can have this character, which looks like a space and is none in YAML. */
+    private static String describeNonBreakingSpace(byte[] content) {
+        String text = new String(content, StandardCharsets.UTF_8);
+        int index = text.indexOf('\u00A0');
+        return index < 0
+                ? ""
+                : " (line " + text.substring(0, index + 1).lines().count() + " has a non-breaking space, U+00A0)";
     }
 
     private static void mergeTree(ObjectNode target, ObjectNode source) {

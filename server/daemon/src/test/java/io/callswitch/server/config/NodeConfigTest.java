@@ -183,6 +183,13 @@ class NodeConfigTest {
                 .hasMessageNotContaining("aaaa");
     }
 
+    @ParameterizedTest
+    @CsvSource({"node_id, 1", "data_dir, 3"})
+    void namesTheLineOfANonBreakingSpace(String key, int lineNumber) {
+        assertThatThrownBy(() -> readConfig(MINIMAL_CONFIG.replace(key + ": ", key + ":\u00A0"), "{}"))
+                .hasMessageEndingWith("(line " + lineNumber + " has a non-breaking space, U+00A0)");
+    }
+
     private NodeConfig readConfig(String content, String override) throws IOException {
         return NodeConfig.read(List.of(
                 Files.writeString(directory.resolve("node.yaml"), content),
