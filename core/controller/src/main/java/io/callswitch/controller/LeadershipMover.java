@@ -79,7 +79,7 @@ final class LeadershipMover {
 
         for (ReplicatedLog log : replication.getLogs()) {
             int groupId = log.getGroupId();
-            if (!log.isLeader() || !placedVoterIds.containsKey(groupId) || isBestLeader(groupId)) {
+            if (!log.isLeader() || !mayMove(groupId) || isBestLeader(groupId)) {
                 continue;
             }
             Decision decision = LeadershipPolicy.decideMove(
@@ -148,6 +148,14 @@ final class LeadershipMover {
      */
     private boolean hasUnstableVoter(int groupId) {
         return placedVoterIds.getOrDefault(groupId, List.of()).stream().anyMatch(isUnstable);
+    }
+
+    /**
+     * A node with an empty disk has no placement while the controller has no leader. It is offline, but votes and can win a shard, whose
+     * calls would then be offline too.
+     */
+    private boolean mayMove(int groupId) {
+        return placedVoterIds.containsKey(groupId) || (Groups.isShard(groupId) && !peers.canPeerServe(nodeId, groupId));
     }
 
     /** Saves a healthy node the policy's inputs for the groups that it would keep in any case. */

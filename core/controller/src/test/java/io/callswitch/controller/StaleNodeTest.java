@@ -2,9 +2,11 @@ package io.callswitch.controller;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.callswitch.protocol.Groups;
 import io.callswitch.protocol.Result;
 import io.callswitch.protocol.proto.Scope;
 import io.callswitch.protocol.proto.TokenRecord;
+import io.callswitch.replication.ReplicatedLog;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -12,7 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A node that lacks the controller's newest state gives no wrong answer about a token. */
+/** A node that lacks the controller's newest state gives no wrong answer about a token, and keeps no shard offline. */
 class StaleNodeTest {
     private static final TokenRecord OLD_TOKEN = createToken("old");
     private final ControllerCluster cluster = new ControllerCluster(6);
@@ -84,6 +86,30 @@ class StaleNodeTest {
         assertThat(cluster.controllers.get(6).hasCurrentState()).isFalse();
         assertThat(getTokens(6).authenticate("old")).isNull();
         assertThat(getTokens(6).authenticate("new")).isNotNull();
+    }
+
+    @Test
+    void handsOffAShardThatItWinsWithoutAnyState() {
+        cluster.getMachine(1).crash();
+        cluster.getMachine(2).crash();
+        cluster.getMachine(6).crash();
+        for (int number : List.of(1, 2, 6)) {
+            cluster.getMachine(number).getDisk().wipe();
+            cluster.startNode(number);
+        }
+        cluster.simulation.runFor(20_000_000);
+        assertThat(cluster.controllers.get(6).isOnline()).isFalse();
+        ReplicatedLog log = cluster.replications.get(4).getLogs().stream()
+                .filter(candidate -> candidate.isLeader() && Groups.isShard(candidate.getGroupId()))
+                .findFirst()
+                .orElseThrow();
+        int groupId = log.getGroupId();
+
+        log.transferLeadership("switch-6");
+        cluster.simulation.runUntil(cluster.replications.get(6).getLog(groupId)::isLeader, 5_000_000);
+        cluster.simulation.runFor(3_000_000);
+
+        assertThat(cluster.replications.get(4).getLeaderId(groupId)).isIn("switch-4", "switch-5");
     }
 
     @Test
