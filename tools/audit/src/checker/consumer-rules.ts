@@ -20,6 +20,7 @@ export class ConsumerRules {
     private readonly matchesEvent: (event: CallEvent) => boolean,
     private readonly resumesFromCursor: boolean,
     private readonly violations: Violations,
+    readonly isRedacted = false,
   ) {}
 
   addFeedEvent(event: CallEvent): void {
@@ -53,7 +54,8 @@ export class ConsumerRules {
         return;
       }
       if (this.checksums[index] !== feedChecksums.get(offset!)) {
-        this.violations.add("exact_delivery", `${this.name} got different content at offset ${offset}`);
+        const rule = this.isRedacted ? "redaction" : "exact_delivery";
+        this.violations.add(rule, `${this.name} got different content at offset ${offset}`);
       }
     }
   }

@@ -1,4 +1,5 @@
 import type { CallEvent } from "../client/model.js";
+import { SENSITIVE_INPUT } from "../history.js";
 
 interface Masking {
   terminator: unknown;
@@ -17,6 +18,7 @@ export class MaskingRules {
       const { terminator, max_digits: maxDigits } = data;
       this.maskingsByLeg.set(legId, { terminator, remainingKeyCount: Number(maxDigits) });
     }
+    if (data.user_data === SENSITIVE_INPUT && (data.digit ?? data.text) !== "X") return true;
     const masking = this.maskingsByLeg.get(legId);
     if (!masking) return false;
     if (type === "speech.transcribed") return data.text !== "X";

@@ -1,4 +1,5 @@
 import type { CallEvent, Signal } from "../client/model.js";
+import { SENSITIVE_INPUT } from "../history.js";
 import type { Violations } from "./violations.js";
 
 interface Leg {
@@ -8,14 +9,15 @@ interface Leg {
   /** The keys since the start of the running gather. */
   keys?: string;
   gatherId?: unknown;
+  isSensitive?: boolean;
 }
 
 /** Each time and duration is truncated to milliseconds. */
 const ROUNDING_MS = 1;
 
 /**
- * Compares the bills and digits of the client's own legs with their signals. These legs are on the manual trunk, run no
- * sensitive gather and send no `occurred_at` or `sequence`, so each signal applies when it arrives.
+ * Compares the bills and digits of the client's own legs with their signals. These legs are on the manual trunk and send
+ * no `occurred_at`. Only their sensitive input has a `sequence`, so every other signal applies when it arrives.
  */
 export class PhoneRules {
   private readonly legs = new Map<string, Leg>();
@@ -39,9 +41,13 @@ export class PhoneRules {
     else if (type === "gather.started") {
       leg.keys = "";
       leg.gatherId = data.gather_id;
+      leg.isSensitive = data.sensitive === true;
     } else if (type === "gather.finished") {
       this.checkField(event, "digits", data.digits ?? "", leg.keys);
       leg.keys = leg.gatherId = undefined;
+    } else if (type === "dtmf.received" && data.user_data === SENSITIVE_INPUT) {
+      if (!leg.isSensitive) this.checkField(event, "gather_id", data.gather_id, undefined);
+      else if (leg.keys !== undefined) leg.keys += "X";
     } else if (type === "dtmf.received") {
       this.keyEvents.push(event);
       // A gather that started in format 3 names no gather in its keys.

@@ -26,6 +26,14 @@ export type Rule =
   | "cursor"
   | "snapshot"
   | "journal"
+  | "trunk_bill"
+  | "trunk_leg"
+  | "pipeline"
+  | "availability"
+  | "minority"
+  | "subscription_change"
+  | "redaction"
+  | "feed_copy"
   | "progress";
 
 const MAX_EXAMPLES_PER_RULE = 5;

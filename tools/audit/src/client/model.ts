@@ -98,6 +98,14 @@ export interface Reply<Body = CallReply> {
   body: Body;
 }
 
+/** A line of the phone simulator's `record_file`. A time is 0 if the phone did not send that signal. */
+export interface PhoneRecord {
+  leg_id: string;
+  answered_at_micros: number;
+  hung_up_at_micros: number;
+  released_at_micros: number;
+}
+
 export interface Snapshot {
   offset: number;
   calls: CallReply[];

@@ -1,12 +1,15 @@
 import { CommandSocket } from "../client/command-socket.js";
 import { sendRequest } from "../client/http.js";
-import { type ClusterFile, getNodeUrls, isFinal, type Reply } from "../client/model.js";
+import { type ClusterFile, type Command, getNodeUrls, isFinal, type Reply } from "../client/model.js";
 import type { Action, Recorder } from "../history.js";
 import { waitUntil } from "../wait.js";
 import type { Random } from "./random.js";
 
 /** Longer than the 5 s after which a node answers `outcome_unknown`. */
 const ATTEMPT_TIMEOUT_MS = 6000;
+/** Backpressure can keep a pipelined command in the socket's buffers. */
+const PIPELINE_TIMEOUT_MS = 30_000;
+const MAX_PIPELINE_RETRY_COUNT = 20;
 
 /** Sends each attempt to a random node, by HTTP or WebSocket, and records it. */
 export class ActionSender {
@@ -27,6 +30,26 @@ export class ActionSender {
     return reply;
   }
 
+  /** Sends `commands` on one new WebSocket without waiting, and then retries the last ones that got no final reply. */
+  async sendPipelined(tenant: string | undefined, callId: string, commands: (Command & { request_id: string })[]) {
+    const url = this.random.drawElement(getNodeUrls(this.cluster));
+    const socket = new CommandSocket(url, this.getToken(tenant), PIPELINE_TIMEOUT_MS);
+    const startMs = Date.now();
+    const attempts = await Promise.all(
+      commands.map(async (command) => {
+        const action: Action = { kind: "command", tenant, callId, command };
+        const reply = await socket.sendMessage({ call_id: callId, command }).catch(() => undefined);
+        this.addRecord({ ...action, url, startMs, endMs: Date.now(), reply });
+        return { action, reply };
+      }),
+    );
+    socket.close();
+    const replies = attempts.map(({ reply }) => ({ status: reply?.status, sequence: reply?.body.sequence }));
+    this.addRecord({ kind: "pipeline", callId, startMs, endMs: Date.now(), replies });
+    const unfinished = attempts.filter(({ reply }) => reply === undefined || !isFinal(reply));
+    await Promise.all(unfinished.slice(-MAX_PIPELINE_RETRY_COUNT).map(({ action }) => this.sendUntilFinal(action)));
+  }
+
   /** Makes one attempt of an action that names another tenant's call. */
   async sendForeignAction(action: Action): Promise<void> {
     const reply = await this.tryNode(this.random.drawElement(getNodeUrls(this.cluster)), action);
@@ -44,6 +67,10 @@ export class ActionSender {
     for (const socket of this.sockets.values()) socket.close();
   }
 
+  private getToken(tenant: string | undefined): string {
+    return tenant === undefined ? this.cluster.token : this.tokensByTenant.get(tenant)!;
+  }
+
   private tryNode(url: string, action: Action): Promise<Reply | undefined> {
     return this.sendToNode(url, action).then(
       ({ status, body }) => ({ status, body }),
@@ -52,7 +79,7 @@ export class ActionSender {
   }
 
   private sendToNode(url: string, action: Action): Promise<Reply> {
-    const token = action.tenant === undefined ? this.cluster.token : this.tokensByTenant.get(action.tenant)!;
+    const token = this.getToken(action.tenant);
     const options = { token, timeoutMs: ATTEMPT_TIMEOUT_MS };
     if (action.kind === "read") return sendRequest("GET", `${url}/v1/calls/${action.callId}`, options);
     const body = action.kind === "command" ? action.command : action.signal;

@@ -46,6 +46,16 @@ export class CallDriver {
     return requireSuccess(await this.sendWithDuplicate(action), `${command.type} on ${legId}`);
   }
 
+  /** Sends `count` commands to the call without waiting for replies. */
+  sendPipelined(callId: string, count: number): Promise<void> {
+    const commands = Array.from({ length: count }, (_, index) => ({
+      type: "set_attributes",
+      request_id: randomUUID(),
+      attributes: { index },
+    }));
+    return this.sender.sendPipelined(this.tenant, callId, commands);
+  }
+
   async waitForEnd(callId: string): Promise<void> {
     await waitUntil(`the end of ${callId}`, async () => (await this.readCall(callId))?.body.status === "ended");
   }

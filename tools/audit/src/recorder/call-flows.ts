@@ -1,5 +1,6 @@
 import { randomUUID } from "node:crypto";
 import type { CallReply } from "../client/model.js";
+import { SENSITIVE_INPUT } from "../history.js";
 import type { CallDriver } from "./call-driver.js";
 
 /** Signals, commands and reads that race with a join or split of the call. */
@@ -124,8 +125,25 @@ async function runFallback(driver: CallDriver): Promise<void> {
   await driver.waitForEnd(caller.call_id);
 }
 
+/** Sensitive input races with a gather's timeout and a join, and its last part arrives during a plain gather. */
+async function runSensitiveGather(driver: CallDriver): Promise<void> {
+  const [caller, agent] = await Promise.all([driver.createAnsweredCall(), driver.createAnsweredCall()]);
+  const gather = { type: "gather", max_digits: 16, timeout_ms: 150 };
+  const { sequence } = await driver.runLegCommand(caller.leg_id, { ...gather, sensitive: true });
+  const sendInput = async () => {
+    await driver.sendSignal(caller, "dtmf", { digit: "4", sequence, user_data: SENSITIVE_INPUT });
+    await driver.sendSignal(caller, "speech", { text: "4111 1111", sequence, user_data: SENSITIVE_INPUT });
+  };
+  await Promise.all([sendInput(), driver.runCommand(agent.call_id, { type: "bridge", other_call_id: caller.call_id })]);
+  await sendInput();
+  await driver.runLegCommand(caller.leg_id, { type: "stop_gather" });
+  await driver.runLegCommand(caller.leg_id, { ...gather, timeout_ms: 30_000 });
+  await sendInput();
+  await driver.sendSignal(caller, "hangup");
+}
+
 /** Each flow ends every call that it creates. */
 export const CALL_FLOWS = [runAttendedTransfer, runCompetingJoins, runConference, runBlindTransfer];
 
 /** A cluster refuses the further flows until its upgrade from release 0.3.0 is complete. */
-export const FORMAT_4_FLOWS = [...CALL_FLOWS, runFollowingCommands, runFallback];
+export const FORMAT_4_FLOWS = [...CALL_FLOWS, runFollowingCommands, runFallback, runSensitiveGather];

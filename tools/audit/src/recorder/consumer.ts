@@ -9,15 +9,17 @@ import {
   type Transport,
 } from "../client/event-stream.js";
 import { sendRequest } from "../client/http.js";
-import { type ClusterFile, type Control, type Filter, getNodeUrls, type Partition } from "../client/model.js";
-import type { Recorder } from "../history.js";
+import { type ClusterFile, type Control, getNodeUrls, type Reply } from "../client/model.js";
+import type { Recorder, SubscriptionPlan } from "../history.js";
 import { waitUntil } from "../wait.js";
 import type { Random } from "./random.js";
 
 export interface ConsumerPlan {
   transport: Transport;
   /** Absent for the consumer that records the whole feed from `/v1/events`. */
-  subscription?: { filter: Filter; resumesFromCursor: boolean; partition?: Partition };
+  subscription?: SubscriptionPlan;
+  /** The consumer stays away for up to this long between connections, and so builds a backlog. */
+  maxAbsenceMs?: number;
   /** Makes the consumer a standby that takes part in balancing. */
   instanceId?: string;
 }
@@ -40,6 +42,7 @@ const MAX_CONNECTION_AGE_MS = 20_000;
 export class Consumer {
   private readonly name: string;
   private readonly subscriptionPath: string;
+  private readonly absenceController = new AbortController();
   private stream?: EventStream;
   private epoch?: number;
   private isStopped = false;
@@ -72,17 +75,37 @@ export class Consumer {
     }
     for (let attempt = 1; !this.isStopped; attempt++) {
       await this.consumeConnection(attempt).catch((error: unknown) => {
-        if (error instanceof StreamRefusedError && ![429, 503, 504].includes(error.reply.status)) {
+        if (error instanceof StreamRefusedError && !this.isExpectedRefusal(error.reply)) {
           this.addRecord({ kind: "failure", detail: `${this.name}: ${JSON.stringify(error.reply.body)}` });
         }
       });
-      await sleep(50);
+      const absenceMs = 50 + this.random.drawInteger(this.plan.maxAbsenceMs ?? 1);
+      await sleep(absenceMs, undefined, { signal: this.absenceController.signal }).catch(() => sleep(50));
     }
+  }
+
+  endAbsences(): void {
+    this.absenceController.abort();
   }
 
   stop(): void {
     this.isStopped = true;
     this.stream?.close();
+  }
+
+  private isExpectedRefusal({ status, body }: Reply): boolean {
+    const isRemoved = this.plan.subscription?.isChanging === true && body.code === "partition_not_found";
+    return isRemoved || [429, 503, 504].includes(status);
+  }
+
+  /** A redacted reader connects as a browser does, with a ticket for `path` and no token. */
+  private async authorizeStream(path: string): Promise<{ url: string; token?: string }> {
+    const { token } = this.cluster;
+    if (!this.plan.subscription?.isRedacted) return { url: this.drawGatewayUrl() + path, token };
+    const options = { token, body: { path }, timeoutMs: IDLE_TIMEOUT_MS };
+    const reply = await sendRequest("POST", `${this.drawGatewayUrl()}/v1/tickets`, options);
+    if (reply.status !== 200) throw new StreamRefusedError(reply);
+    return { url: this.drawGatewayUrl() + String(reply.body.path) };
   }
 
   private async consumeConnection(attempt: number): Promise<void> {
@@ -94,12 +117,13 @@ export class Consumer {
     if (subscription?.partition) query.set("partition", String(subscription.partition.index));
     if (instanceId !== undefined) for (const parameter of ["standby", "balance"]) query.set(parameter, "true");
     if (subscription && this.random.drawInteger(2) === 0) query.set("compression", "zstd");
-    const url = `${this.drawGatewayUrl()}/v1${subscription ? this.subscriptionPath : ""}/events?${query.toString()}`;
+    const path = `/v1${subscription ? this.subscriptionPath : ""}/events?${query.toString()}`;
+    const { url, token } = await this.authorizeStream(path);
     this.epoch = undefined;
     const stream = await openStream(
       transport,
       url,
-      { token: this.cluster.token, timeoutMs: IDLE_TIMEOUT_MS },
+      { token, timeoutMs: IDLE_TIMEOUT_MS },
       {
         onEvent: (json) => this.recordEvent(json),
         onControl: (control) => this.recordControl(control),
@@ -119,6 +143,7 @@ export class Consumer {
   private recordEvent(json: string): void {
     if (!this.holdsPartition()) return;
     this.progress.position = parseOffset(json);
+    if (this.plan.subscription?.isRedacted) json = JSON.stringify(JSON.parse(json));
     this.addRecord(
       this.plan.subscription
         ? { kind: "delivery", consumer: this.name, offset: this.progress.position, checksum: crc32(json) }

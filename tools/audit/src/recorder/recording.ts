@@ -19,15 +19,28 @@ import { Consumer, type ConsumerPlan, ConsumerProgress } from "./consumer.js";
 import { LateRetries } from "./late-retries.js";
 import { runLongCall } from "./long-call.js";
 import { Random } from "./random.js";
-import { createTenants, drawForeignAction } from "./tenants.js";
+import { ChangingSubscription } from "./changing-subscription.js";
+import { readCopy } from "./feed-copy.js";
+import { runFloods } from "./flood.js";
+import { runTrunkFlow } from "./trunk-flows.js";
+import { createTenants, createToken, drawForeignAction } from "./tenants.js";
 
 export interface RecordingOptions {
   cluster: ClusterFile;
   seed: string;
   concurrentFlowCount: number;
   flows?: typeof FORMAT_4_FLOWS;
-  /** Divides the flows and subscriptions among `default` and two tenants that the recording creates. */
+  /**
+   * Divides the flows and subscriptions among `default` and two tenants that the recording creates.
+   * It also adds a redacted reader, an absent one and a changing subscription.
+   */
   hasTenants?: boolean;
+  /** A shared trunk of the phone simulator. The caller adds its phones' records to the history. */
+  trunk?: string;
+  /** The number of pipelined commands that one tenant sends at once, about every 15 s. */
+  floodSize?: number;
+  /** Whether each gateway must return the whole feed at the end. */
+  readsCopies?: boolean;
   /** No call flow starts after this signal. */
   stopSignal: AbortSignal;
   addRecord: Recorder;
@@ -60,6 +73,8 @@ type ReaderSelector = (index: number, filter: Filter) => { cluster: ClusterFile;
 const SNAPSHOT_INTERVAL_MS = 15_000;
 const MAX_FLOW_PAUSE_MS = 500;
 const FOREIGN_ACTION_INTERVAL_MS = 20;
+const MAX_ABSENCE_MS = 60_000;
+const TRUNK_FLOWS_PER_FLOW = 4;
 
 /** Returns one consumer for each instance and partition. */
 function createPartitionConsumers(selectReader: ReaderSelector, random: Random, addRecord: Recorder): Consumer[] {
@@ -78,7 +93,7 @@ function createPartitionConsumers(selectReader: ReaderSelector, random: Random, 
 
 /** Runs call flows, consumers and queries until `stopSignal`, and then until every consumer has caught up. */
 export async function recordHistory(options: RecordingOptions): Promise<void> {
-  const { stopSignal, flows = FORMAT_4_FLOWS, hasTenants = false } = options;
+  const { stopSignal, flows = FORMAT_4_FLOWS, hasTenants = false, trunk, floodSize } = options;
   const tokens = await createTenants(options.cluster, hasTenants ? [...TENANTS, "*"] : []);
   const selectCluster = (tenant = "*") => ({ ...options.cluster, token: tokens.get(tenant) ?? options.cluster.token });
   const selectReader: ReaderSelector = (index, filter) => {
@@ -119,6 +134,11 @@ export async function recordHistory(options: RecordingOptions): Promise<void> {
     }
   }
 
+  async function runTrunkFlows(trunk: string): Promise<void> {
+    while (!stopSignal.aborted)
+      await runTrunkFlow(new CallDriver(sender, random, drawTenant()), trunk, random).catch(recordFailure);
+  }
+
   /** Each tenant has one call, which the others try to read, signal, end and join. */
   async function sendForeignActions(): Promise<void> {
     const drivers = TENANTS.map((tenant) => new CallDriver(sender, random, tenant));
@@ -151,6 +171,23 @@ export async function recordHistory(options: RecordingOptions): Promise<void> {
     return new Consumer(reader.cluster, plan, random, addRecord);
   });
   subscribers.push(...createPartitionConsumers(selectReader, random, addRecord));
+  const changingSubscription = hasTenants ? new ChangingSubscription(cluster, random, addRecord) : undefined;
+  if (changingSubscription) {
+    const tenant = TENANTS[1];
+    const token = await createToken(options.cluster, { tenant, scopes: ["events"], redact: ["numbers", "content"] });
+    const redacted = { filter: { tenant }, resumesFromCursor: false, isRedacted: true };
+    const absent = { filter: {}, resumesFromCursor: true };
+    subscribers.push(
+      ...changingSubscription.consumers,
+      new Consumer({ ...cluster, token }, { transport: "websocket", subscription: redacted }, random, addRecord),
+      new Consumer(
+        cluster,
+        { transport: "sse", subscription: absent, maxAbsenceMs: MAX_ABSENCE_MS },
+        random,
+        addRecord,
+      ),
+    );
+  }
   const feedStopped = feedConsumer.consumeUntilStopped();
   const subscribersStopped = subscribers.map((subscriber) => subscriber.consumeUntilStopped().catch(recordFailure));
 
@@ -158,6 +195,10 @@ export async function recordHistory(options: RecordingOptions): Promise<void> {
   await Promise.all([
     recordSnapshots(),
     hasTenants && sendForeignActions().catch(recordFailure),
+    changingSubscription?.changeUntilStopped(feedConsumer.progress, stopSignal).catch(recordFailure),
+    floodSize &&
+      runFloods(new CallDriver(sender, random, drawTenant()), floodSize, random, stopSignal).catch(recordFailure),
+    ...Array.from({ length: TRUNK_FLOWS_PER_FLOW * options.concurrentFlowCount }, () => trunk && runTrunkFlows(trunk)),
     ...Array.from({ length: options.concurrentFlowCount }).flatMap(() => [
       runFlows(),
       lateRetries.resendUntilStopped(sender, stopSignal),
@@ -167,6 +208,7 @@ export async function recordHistory(options: RecordingOptions): Promise<void> {
     ]),
   ]);
   sender.close();
+  for (const subscriber of subscribers) subscriber.endAbsences();
   await waitUntil(
     "the end of every call",
     () => feedConsumer.progress.position >= snapshotOffset && !calls.hasOpenCalls(),
@@ -180,4 +222,6 @@ export async function recordHistory(options: RecordingOptions): Promise<void> {
   ).catch(recordFailure);
   for (const subscriber of subscribers) subscriber.stop();
   await Promise.all(subscribersStopped);
+  for (const url of options.readsCopies ? getNodeUrls(cluster, "gateway") : [])
+    await readCopy(url, cluster.token, endOffset).then(addRecord, recordFailure);
 }

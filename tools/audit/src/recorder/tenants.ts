@@ -5,21 +5,29 @@ import type { Action } from "../history.js";
 import { waitUntil } from "../wait.js";
 import type { Random } from "./random.js";
 
-/** Returns a token for each of `tenants`, which it creates. All have the same application name. */
-export async function createTenants(cluster: ClusterFile, tenants: string[]): Promise<Map<string, string>> {
+function requireSuccess(method: string, url: string, token: string, body?: object) {
+  return waitUntil(`${method} ${url}`, async () => {
+    const reply = await sendRequest<{ token: string }>(method, url, { token, body }).catch(() => undefined);
+    return reply?.status === 200 && reply.body;
+  });
+}
+
+/** Returns a new token of the application `audit`, once every node accepts it. */
+export async function createToken(cluster: ClusterFile, definition: object): Promise<string> {
   const urls = getNodeUrls(cluster);
-  const requireSuccess = (method: string, url: string, token: string, body?: object) =>
-    waitUntil(`${method} ${url}`, async () => {
-      const reply = await sendRequest<{ token: string }>(method, url, { token, body }).catch(() => undefined);
-      return reply?.status === 200 && reply.body;
-    });
+  const body = { application: "audit", ...definition };
+  const { token } = await requireSuccess("POST", `${urls[0]}/v1/tokens`, cluster.token, body);
+  for (const url of urls) await requireSuccess("GET", `${url}/v1/cluster`, token);
+  return token;
+}
+
+/** Returns a token for each of `tenants`, which it creates. */
+export async function createTenants(cluster: ClusterFile, tenants: string[]): Promise<Map<string, string>> {
   const tokens = new Map<string, string>();
   for (const tenant of tenants) {
-    if (tenant !== "*") await requireSuccess("PUT", `${urls[0]}/v1/tenants/${tenant}`, cluster.token, {});
-    const definition = { application: "audit", tenant, scopes: ["commands", "events", "trunk"] };
-    const { token } = await requireSuccess("POST", `${urls[0]}/v1/tokens`, cluster.token, definition);
-    for (const url of urls) await requireSuccess("GET", `${url}/v1/cluster`, token);
-    tokens.set(tenant, token);
+    if (tenant !== "*")
+      await requireSuccess("PUT", `${getNodeUrls(cluster)[0]}/v1/tenants/${tenant}`, cluster.token, {});
+    tokens.set(tenant, await createToken(cluster, { tenant, scopes: ["commands", "events", "trunk"] }));
   }
   return tokens;
 }
