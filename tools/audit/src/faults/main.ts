@@ -10,7 +10,7 @@ import { FaultInjector } from "./fault-injector.js";
 import { SiteCluster, TRUNK_NAME } from "./site-cluster.js";
 
 const USAGE = `Usage: --output DIRECTORY [--launcher FILE] [--faults NAME,...] [--overlapping-faults NAME,...] [--rounds N]
-  [--flows N] [--flood-size N] [--seed N] [--expires-events] [-- OPTIONS_OF_INIT]
+  [--flows N] [--flood-size N] [--seed N] [--workload NAME [--scale F]] [--expires-events] [-- OPTIONS_OF_INIT]
 Starts three sites, records a history while it injects each fault once in each round, and checks that history.`;
 
 /** Without faults at the end, a returning trunk has time to correct its bills. */
@@ -27,6 +27,8 @@ const { values, positionals } = parseArgs({
     rounds: { type: "string", default: "1" },
     flows: { type: "string", default: "24" },
     "flood-size": { type: "string", default: "2000" },
+    workload: { type: "string" },
+    scale: { type: "string", default: "0.1" },
     seed: { type: "string", default: "1" },
     "expires-events": { type: "boolean", default: false },
   },
@@ -69,6 +71,7 @@ const recording = recordHistory({
   stopSignal: controller.signal,
   addRecord,
 });
+if (values.workload !== undefined) cluster.startWorkload(values.workload, values.scale, controller.signal);
 
 let isInjecting = true;
 async function injectEachFault(): Promise<void> {

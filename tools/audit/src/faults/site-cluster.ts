@@ -66,6 +66,23 @@ export class SiteCluster {
     return (await promisify(execFile)(this.launcherPath, [...args, `--data-dir=${this.directory}`])).stdout;
   }
 
+  /** Adds the calls of a workload until `stopSignal`. Only the rules about the feed judge them. */
+  startWorkload(name: string, scale: string, stopSignal: AbortSignal): void {
+    const log = openSync(join(this.directory, "bench.log"), "a");
+    const options = [`--cluster=${this.directory}`, `--workload=${name}`, `--scale=${scale}`, "--duration=3600"];
+    const child = spawn(this.launcherPath, ["bench", "--no-faults", ...options], {
+      stdio: ["ignore", log, log],
+      env: { CALLSWITCH_JAVA_OPTS: "-Xmx2g", ...process.env },
+    });
+    closeSync(log);
+    const killWorkload = () => child.kill("SIGKILL");
+    stopSignal.addEventListener("abort", killWorkload);
+    process.once("exit", killWorkload);
+    child.once("exit", (status) => {
+      if (!stopSignal.aborted) this.addRecord({ kind: "failure", detail: `bench exited with status ${status}` });
+    });
+  }
+
   getNode(host: Host): ClusterNode {
     return this.file.nodes.find((node) => node.id === host.id)!;
   }

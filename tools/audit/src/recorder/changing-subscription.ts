@@ -8,7 +8,7 @@ import { Consumer, type ConsumerProgress } from "./consumer.js";
 import type { Random } from "./random.js";
 
 interface Subscription {
-  filter: Filter;
+  filter?: Filter;
   pending_change?: { after_offset: number };
 }
 
@@ -52,22 +52,23 @@ export class ChangingSubscription {
   private async changeDefinition(partitionCount: number, seenOffset: number): Promise<void> {
     const uniqueQueue = randomUUID();
     const filter = { queues: [`audit-queue-${this.random.drawInteger(4)}`, uniqueQueue] };
-    let attemptCount = 0;
-    const { pending_change: change } = await waitUntil(`a change of ${this.name}`, () => {
-      attemptCount++;
-      return this.sendToGateway("PATCH", { filter, partitions: partitionCount });
+    let hasUnansweredAttempt = false;
+    const { pending_change: change } = await waitUntil(`a change of ${this.name}`, async () => {
+      const reply = await this.sendToGateway("PATCH", { filter, partitions: partitionCount }).catch(
+        (error: NodeJS.ErrnoException) => void (hasUnansweredAttempt ||= error.code !== "ECONNREFUSED"),
+      );
+      hasUnansweredAttempt ||= reply?.status === 504;
+      return reply?.status === 200 && reply.body;
     });
     this.addRecord({ kind: "change", filter, partitionCount, seenOffset, afterOffset: change?.after_offset });
     await waitUntil(`the activation of a change of ${this.name}`, async () =>
-      (await this.sendToGateway("GET"))?.filter.queues?.includes(uniqueQueue),
+      (await this.sendToGateway("GET").catch(() => undefined))?.body.filter?.queues?.includes(uniqueQueue),
     );
-    if (attemptCount > 1) await sleep(UNANSWERED_ATTEMPT_DELAY_MS);
+    if (hasUnansweredAttempt) await sleep(UNANSWERED_ATTEMPT_DELAY_MS);
   }
 
-  private async sendToGateway(method: string, body?: object): Promise<Subscription | undefined> {
+  private sendToGateway(method: string, body?: object) {
     const url = `${this.random.drawElement(getNodeUrls(this.cluster, "gateway"))}/v1/subscriptions/${this.name}`;
-    const options = { token: this.cluster.token, body, timeoutMs: 6000 };
-    const reply = await sendRequest<Subscription>(method, url, options).catch(() => undefined);
-    return reply?.status === 200 ? reply.body : undefined;
+    return sendRequest<Subscription>(method, url, { token: this.cluster.token, body, timeoutMs: 6000 });
   }
 }
