@@ -25,3 +25,10 @@ Of 2,500 later seeds, one failed in the checker: it required a correction where 
 | A correction is missing | 610401, 610610 | A leg that was dialed after an overdue `max_duration_ms` ends at its set-up, whatever its peers did. It was an estimate all the same, and needed a lost record. | Such a bill needs the watermarks only through its cause. |
 | A correction ends after its phone's hangup | 616160 | The replay knew only the recorded hangups as pending, not the one that the action had applied. An earlier hangup of a peer then released that leg at the later join. | The applied hangup counts too. |
 | Two sites make no progress without the third | 615107 | A replica was moving within the third site, which thus had two of four voters. | [The two share a vote](../decisions/paired-voters.md). |
+
+## Later ranges
+
+| Failure | Seed | Cause | Fix |
+| --- | --- | --- | --- |
+| `hold_ms` is 1 ms too long | 704122 at db3773e3 | The simulation: a hold was saved, its acknowledgment was lost, and another instance adopted the leg. The checker never learned of it. | A signal is recorded when a node acknowledges it. |
+| A correction is missing | 706937 at db3773e3 | An overdue ring timeout released a leg after a later departure, which made the estimate final, although it also lacked signals. | Any estimate that lacks signals is corrected. |

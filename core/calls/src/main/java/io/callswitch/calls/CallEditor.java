@@ -78,7 +78,10 @@ public final class CallEditor {
         EndTime cause = getReleaseCause();
         if (endsLostLegs) {
             transition.obtainEstimate().addBill(leg.getLegId(), getNowMicros());
-        } else if (!cause.estimated() && (overtakenHangupMicros == Long.MAX_VALUE || end.estimated())) {
+        } else if (!cause.estimated()
+                && (overtakenHangupMicros == Long.MAX_VALUE
+                        || end.estimated()
+                        || isUnconfirmedThrough(getSignalsWatermarkMicros(), cause.micros()))) {
             transition.obtainEstimate().addBill(leg.getLegId(), end.estimated() ? cause.micros() : end.micros());
         }
     }
@@ -108,10 +111,14 @@ public final class CallEditor {
 
     /** Returns the time after which the figures of this action are estimates. */
     public long getPartiesWatermarkMicros() {
+        return Math.min(getSignalsWatermarkMicros(), overtakenHangupMicros);
+    }
+
+    private long getSignalsWatermarkMicros() {
         if (partiesWatermarkMicros == 0) {
             partiesWatermarkMicros = transition.getPartiesWatermarkMicros(initialCall);
         }
-        return Math.min(partiesWatermarkMicros, overtakenHangupMicros);
+        return partiesWatermarkMicros;
     }
 
     /** Returns whether the action computes a corrected bill. */

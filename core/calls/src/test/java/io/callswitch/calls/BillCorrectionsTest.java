@@ -140,6 +140,22 @@ class BillCorrectionsTest extends CallFixture {
     }
 
     @Test
+    void correctsLegThatOverdueRingTimeoutReleasesAfterLaterDeparture() {
+        String caller = createLeg("'incoming','to':'800','ring_timeout_ms':3000");
+        String firstAgent = answerLeg(dialAgent(caller, "a"));
+        cutOff(caller);
+        advanceTo(6);
+        sendSignal(firstAgent, "'hangup'");
+        advanceTo(8);
+        String secondAgent = dialAgent(caller, "b");
+        advanceTo(9);
+        node.commitTransition(
+                CallEngine.expireTimers(node.getCall(getPosition(caller).callId()), node, _ -> true));
+
+        assertThat(correctBills()).containsKey(secondAgent);
+    }
+
+    @Test
     void billsLegDialedAfterOverdueDeadlineWithoutEstimate() {
         String caller = answerLeg(createLeg("'incoming','to':'800','max_duration_ms':2500"));
         cutOff(caller);
