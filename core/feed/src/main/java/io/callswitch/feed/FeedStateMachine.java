@@ -19,6 +19,7 @@ import io.callswitch.replication.StateMachine;
 import io.callswitch.runtime.Environment;
 import io.callswitch.runtime.Worker;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -41,6 +42,9 @@ import org.jspecify.annotations.Nullable;
  *       promoted ({@link #isReadyForPromotion}), until it has copied and synced them, or else the later ones while it backfills the rest.
  *   <li>The skipped events were committed, so a majority of the voters had them without that replica, and its votes on later entries take
  *       them from no disk. Only a change of the voters could. Each change therefore needs a majority of the new voters that do not backfill ({@link #hasPartialData}).
+ *   <li>That majority may hold them only in its logs, without knowing that they are committed, and the sender of a snapshot may lack
+ *       them. So a snapshot names the committed entries ({@link TermEnds}), and its receiver first applies those that it holds and syncs
+ *       their events ({@link #prepareForSnapshot}). That needs format 4, and so does a backfill.
  * </ol>
  *
  * <p>The simulation's {@code FeedDurabilityCheck} verifies the result.
@@ -61,6 +65,7 @@ final class FeedStateMachine implements StateMachine {
     private final List<Worker> compressors;
 
     private FeedState state;
+    private TermEnds termEnds = new TermEnds(FeedSnapshot.getDefaultInstance());
     private @Nullable ReplicatedLog log;
     private @Nullable FeedLeader leader;
     private long capturedOffset;
@@ -126,6 +131,7 @@ final class FeedStateMachine implements StateMachine {
         PublicationReader publication = entry.readPublication(
                 leader == null ? null : leader.getProposer().takePlainEvents(index));
         state.setClock(entry.getTimeMicros());
+        termEnds.recordEntry(index, term);
         state.recordTerm(term, entry.getTimeMicros());
         if (state.applyOffsetBase(term, recoverySteps)) {
             state.getSequencer().startGeneration();
@@ -188,7 +194,20 @@ final class FeedStateMachine implements StateMachine {
         capturedOffset = state.getOffsets().toStored(state.getEndOffset());
         capturedMicros = environment.scheduler().getMonotonicMicros();
         store.syncThrough(capturedOffset);
-        return state.captureSnapshot();
+        Supplier<ByteString> content = state.captureSnapshot();
+        ByteString terms =
+                environment.network().getFormats().canWriteFormat4() ? termEnds.encodeFields() : ByteString.EMPTY;
+        return () -> content.get().concat(terms);
+    }
+
+    @Override
+    public Map<Long, Long> readLastIndexesByTerm(ByteString content) {
+        return FeedState.parseSnapshot(content).getLastIndexByTermMap();
+    }
+
+    @Override
+    public boolean prepareForSnapshot(long commitIndex) {
+        return Objects.requireNonNull(log).getAppliedIndex() >= commitIndex && store.syncAppendedEvents();
     }
 
     @Override
@@ -213,6 +232,7 @@ final class FeedStateMachine implements StateMachine {
     private void replaceState(FeedSnapshot snapshot) {
         availability.reset("a snapshot or its removal replaces its state");
         forwarder.failOperations("Node " + environment.nodeId() + " replaced its state of the feed");
+        termEnds = new TermEnds(snapshot);
         state = new FeedState(snapshot, environment.scheduler(), listener);
         store.requireThrough(state.getOffsets().toStored(state.getEndOffset()));
         discardSupersededEvents();

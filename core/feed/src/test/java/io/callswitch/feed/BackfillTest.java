@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.callswitch.feed.proto.FeedMessage;
 import io.callswitch.feed.proto.Filter;
 import io.callswitch.protocol.ErrorCode;
-import io.callswitch.protocol.Groups;
 import io.callswitch.protocol.Tenants;
 import io.callswitch.testkit.MessageInterceptor;
 import it.unimi.dsi.fastutil.longs.LongList;
@@ -15,13 +14,14 @@ import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A replica with an empty disk, or far behind, serves the latest events and votes before it has copied the oldest ones. */
 class BackfillTest {
     private static final String NODE_ID = "gateway-2";
 
-    private final FeedCluster cluster = new FeedCluster(3, FeedCluster.SMALL_SETTINGS);
+    private final FeedCluster cluster = new FeedCluster(3, FeedCluster.SMALL_SETTINGS).activateFormat4();
     private final MessageInterceptor backfillBlocker =
             envelope -> !(envelope.senderId().equals(NODE_ID)
                     && envelope.message() instanceof FeedMessage message
@@ -73,15 +73,20 @@ class BackfillTest {
     }
 
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void votesAndServesBeforeItHasEveryEvent(boolean losesPower) {
+    @CsvSource({"false, false", "true, false", "false, true", "true, true"})
+    void votesAndServesBeforeItHasEveryEvent(boolean losesPower, boolean leaderLosesDisk) {
         cluster.publishRandomActions(500);
-        cluster.runUntil(() -> isVoter(NODE_ID));
+        cluster.runUntil(() -> cluster.isVoter(NODE_ID));
         if (losesPower) {
             cluster.getMachine(NODE_ID).losePower();
             cluster.startNodes();
         }
-        cluster.getMachine(cluster.getLeaderId()).crash();
+        String leaderId = cluster.getLeaderId();
+        cluster.getMachine(leaderId).crash();
+        if (leaderLosesDisk) {
+            cluster.getMachine(leaderId).getDisk().wipe();
+            cluster.nodes.startNode(leaderId);
+        }
 
         cluster.publishRandomActions(500);
         cluster.runUntil(() -> getFeed().isAvailable()
@@ -96,6 +101,22 @@ class BackfillTest {
         cluster.startNodes();
         cluster.assertRetainedEvents(NODE_ID);
         assertThat(cluster.getMetric(NODE_ID, "feed_copied_events")).isZero();
+        cluster.assertRetainedEvents(leaderId);
+        assertThat(getFeed().getFloorOffset()).isZero();
+    }
+
+    @Test
+    void copiesEveryEventFirstUntilFormat4IsActive() {
+        var earlierCluster = new FeedCluster(3, FeedCluster.SMALL_SETTINGS);
+        earlierCluster.publishRandomActions(6000);
+        earlierCluster.simulation.runFor(3_000_000);
+        earlierCluster.getMachine(NODE_ID).crash();
+        earlierCluster.getMachine(NODE_ID).getDisk().wipe();
+
+        earlierCluster.startNodes();
+
+        earlierCluster.assertRetainedEvents(NODE_ID);
+        assertThat(earlierCluster.getMetric(NODE_ID, "feed_backfills")).isZero();
     }
 
     @Test
@@ -119,17 +140,17 @@ class BackfillTest {
 
     @Test
     void noChangeOfVotersLeavesTheOldestEventsOnAMinority() {
-        cluster.runUntil(() -> isVoter(NODE_ID));
+        cluster.runUntil(() -> cluster.isVoter(NODE_ID));
         cluster.getMachine("gateway-3").crash();
         cluster.getMachine("gateway-3").getDisk().wipe();
         cluster.nodes.startNodes();
         cluster.simulation.runFor(10_000_000);
         assertThat(cluster.getFeed("gateway-3").hasAllEvents()).isTrue();
-        assertThat(isVoter("gateway-3")).isFalse();
+        assertThat(cluster.isVoter("gateway-3")).isFalse();
 
         cluster.simulation.getNetwork().removeInterceptor(backfillBlocker);
 
-        cluster.runUntil(() -> isVoter("gateway-3"));
+        cluster.runUntil(() -> cluster.isVoter("gateway-3"));
     }
 
     @ParameterizedTest
@@ -177,12 +198,6 @@ class BackfillTest {
         cluster.simulation.getNetwork().addInterceptor(backfillBlocker);
         cluster.startNodes();
         return oldEventCount;
-    }
-
-    private boolean isVoter(String nodeId) {
-        long storageId = cluster.nodes.getNode(nodeId).storage().getStorageId();
-        return cluster.nodes.getNode(cluster.getLeaderId()).replication().getLog(Groups.FEED).getMembers().stream()
-                .anyMatch(member -> member.voter() && member.storageId() == storageId);
     }
 
     private FeedReplica getFeed() {

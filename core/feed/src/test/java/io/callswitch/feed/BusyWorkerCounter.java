@@ -1,27 +1,17 @@
 package io.callswitch.feed;
 
-import io.callswitch.runtime.Environment;
-import io.callswitch.runtime.Scheduler;
 import io.callswitch.runtime.Worker;
-import java.lang.reflect.InvocationHandler;
-import java.lang.reflect.Proxy;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /** Records the highest number of a node's workers that have a task at once. */
-final class BusyWorkerCounter {
+final class BusyWorkerCounter implements WorkerWrapper {
     private int busyCount;
     private int maxBusyCount;
 
-    Environment wrapEnvironment(Environment environment) {
-        InvocationHandler handler = (_, method, arguments) -> {
-            Object result = method.invoke(environment.scheduler(), arguments);
-            return result instanceof Worker worker ? new CountedWorker(worker) : result;
-        };
-        var scheduler = (Scheduler)
-                Proxy.newProxyInstance(Scheduler.class.getClassLoader(), new Class<?>[] {Scheduler.class}, handler);
-        return new Environment(
-                environment.nodeId(), scheduler, environment.network(), environment.disk(), environment.metrics());
+    @Override
+    public Worker wrapWorker(Worker worker) {
+        return new CountedWorker(worker);
     }
 
     /** Returns the highest count since the previous call. */

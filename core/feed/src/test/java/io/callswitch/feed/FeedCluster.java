@@ -12,6 +12,7 @@ import io.callswitch.replication.ReplicationSettings;
 import io.callswitch.replication.StateMachine;
 import io.callswitch.runtime.DiskBudget;
 import io.callswitch.runtime.Environment;
+import io.callswitch.runtime.PeerFormats;
 import io.callswitch.storage.StorageSettings;
 import io.callswitch.testkit.SimulatedMachine;
 import io.callswitch.testkit.Simulation;
@@ -41,6 +42,8 @@ final class FeedCluster {
     /** Applies to the replicas that start from now on. */
     UnaryOperator<Environment> environmentWrapper = UnaryOperator.identity();
 
+    private int activeFormat = PeerFormats.UNKNOWN_FORMAT;
+
     private final Map<String, FeedReplica> feeds = new HashMap<>();
     private final Map<String, StateMachine> stateMachines = new HashMap<>();
 
@@ -60,6 +63,7 @@ final class FeedCluster {
                 .toList();
         nodes = new ReplicationCluster(
                 simulation, nodeIds, ReplicationSettings.createSmall(), StorageSettings.createSmall(), node -> {
+                    node.environment().network().getFormats().raiseActiveFormat(activeFormat);
                     var feed = new FeedReplica(
                             environmentWrapper.apply(node.environment()),
                             node.replication(),
@@ -86,6 +90,14 @@ final class FeedCluster {
                 .start(environment -> new ScriptPublisher(
                         environment, script, () -> nodes.findLeader(Groups.FEED).map(ReplicationCluster.Node::getId)));
         startNodes();
+    }
+
+    /** Activates format 4, which a backfill needs, on the running replicas and on later ones. */
+    FeedCluster activateFormat4() {
+        activeFormat = 4;
+        nodes.getActiveNodes()
+                .forEach(node -> node.environment().network().getFormats().raiseActiveFormat(activeFormat));
+        return this;
     }
 
     void setRetention(long retentionMicros, long maxStoredBytes) {
@@ -116,6 +128,12 @@ final class FeedCluster {
 
     String getLeaderId() {
         return nodes.waitForLeader(Groups.FEED).getId();
+    }
+
+    boolean isVoter(String nodeId) {
+        long storageId = nodes.getNode(nodeId).storage().getStorageId();
+        return nodes.getNode(getLeaderId()).replication().getLog(Groups.FEED).getMembers().stream()
+                .anyMatch(member -> member.voter() && member.storageId() == storageId);
     }
 
     void runUntil(BooleanSupplier condition) {

@@ -25,7 +25,7 @@ class FeedFaultTest {
     @MethodSource("getSeeds")
     void everyReplicaEndsWithEachEventOnceAndEveryConfirmedCursor(long seed) {
         boolean expiresEvents = seed % 2 == 1;
-        var cluster = new FeedCluster(seed, FeedCluster.SMALL_SETTINGS);
+        var cluster = new FeedCluster(seed, FeedCluster.SMALL_SETTINGS).activateFormat4();
         if (expiresEvents) {
             cluster.setRetention(2_000_000, 100_000);
         }

@@ -14,7 +14,7 @@ class FullDiskTest {
     private static final long DISK_BYTES = 2_000_000;
     private static final long RESERVE_BYTES = DISK_BYTES / 8;
 
-    private final FeedCluster cluster = new FeedCluster(1, FeedCluster.SMALL_SETTINGS);
+    private final FeedCluster cluster = new FeedCluster(1, FeedCluster.SMALL_SETTINGS).activateFormat4();
     private final List<String> nodeIds = cluster.nodes.getNodeIds();
 
     @BeforeEach

@@ -15,7 +15,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** What one replica lacks, or knows only in part, must not expire the events of the others. */
 class LocalDamageTest {
-    private final FeedCluster cluster = new FeedCluster(5, FeedCluster.SMALL_SETTINGS);
+    private final FeedCluster cluster = new FeedCluster(5, FeedCluster.SMALL_SETTINGS).activateFormat4();
     private final List<String> nodeIds = cluster.nodes.getNodeIds();
 
     @ParameterizedTest

@@ -1,6 +1,7 @@
 package io.callswitch.replication;
 
 import com.google.protobuf.ByteString;
+import java.util.Map;
 import java.util.function.Supplier;
 
 /** The state that one replica derives from its group's log. No method is called from inside {@link ReplicatedLog#propose}. */
@@ -53,6 +54,22 @@ public interface StateMachine {
      * saved nor sent until then, so every replica holds the entries that the state machine still has to read.
      */
     default boolean canCompactThrough(long index) {
+        return true;
+    }
+
+    /**
+     * Returns the last committed index of each term that the received snapshot {@code content} names. The local entries that this
+     * proves to be committed are applied while {@link #prepareForSnapshot} is false.
+     */
+    default Map<Long, Long> readLastIndexesByTerm(ByteString content) {
+        return Map.of();
+    }
+
+    /**
+     * Starts to save the data of the local entries through {@code commitIndex} that a snapshot does not hold, and returns whether
+     * that is done. It is called until then, and only then does a received snapshot replace those entries.
+     */
+    default boolean prepareForSnapshot(long commitIndex) {
         return true;
     }
 

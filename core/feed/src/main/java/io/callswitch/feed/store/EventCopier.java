@@ -8,6 +8,7 @@ import io.callswitch.feed.proto.CopyRequest;
 import io.callswitch.feed.proto.FeedMessage;
 import io.callswitch.runtime.Environment;
 import io.callswitch.runtime.Messages;
+import io.callswitch.runtime.PeerFormats;
 import io.callswitch.runtime.Scheduler;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -28,6 +29,7 @@ public final class EventCopier {
     private static final long RETRY_DELAY_MICROS = 20_000;
 
     private final Scheduler scheduler;
+    private final PeerFormats formats;
     private final EventStore store;
     private final Supplier<List<String>> peerIds;
     private final BooleanSupplier knowsAllPeers;
@@ -65,6 +67,7 @@ public final class EventCopier {
             Predicate<String> isLeader,
             BiConsumer<String, FeedMessage> sendMessage) {
         scheduler = environment.scheduler();
+        formats = environment.network().getFormats();
         this.store = store;
         this.peerIds = peerIds;
         this.knowsAllPeers = knowsAllPeers;
@@ -207,7 +210,9 @@ public final class EventCopier {
         if (gapOffset != rejectedSegmentGapOffset) {
             request.setChunkIndex(0);
         }
-        request.setMaxCheckpointOffset(store.getMaxStartOffset());
+        if (formats.canWriteFormat4()) {
+            request.setMaxCheckpointOffset(store.getMaxStartOffset());
+        }
         window.startTransfer(sourceId, request);
     }
 

@@ -225,6 +225,12 @@ public final class EventStore {
         writeIfDue();
     }
 
+    /** Starts to make the events after the last restored snapshot durable, and returns whether they are. */
+    public boolean syncAppendedEvents() {
+        syncThrough(endOffset);
+        return endOffset == snapshotOffset || (opened && isSyncedThrough(endOffset));
+    }
+
     /** Sets the committed retention floor, and deletes the segments below it. */
     public void removeThrough(long offset) {
         if (offset > floorOffset) {

@@ -8,6 +8,7 @@ import io.callswitch.storage.EntryRecord;
 import io.callswitch.storage.GroupStore;
 import io.callswitch.storage.GroupStore.SnapshotHeader;
 import io.callswitch.storage.proto.LogEntry;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -92,6 +93,18 @@ public final class RaftLog {
         }
         commitIndex = index;
         return true;
+    }
+
+    /**
+     * Raises the commit index to the last entry that {@code lastIndexesByTerm}, committed positions, prove. An entry of a term is in the
+     * log of that term's leader, which is committed through each such position of the term.
+     */
+    void commitProvenEntries(Map<Long, Long> lastIndexesByTerm) {
+        for (long index = getLastIndex(); index > commitIndex; index--) {
+            if (index <= lastIndexesByTerm.getOrDefault(store.getTerm(index), 0L)) {
+                commitIndex = index;
+            }
+        }
     }
 
     /** Returns the last index that the state machine has, or 0 while {@link #isRestoring}. It is not stored. */

@@ -6,6 +6,8 @@ import java.util.function.LongConsumer;
 
 /** Replaces a replica's state with a snapshot: the stored one at start-up, or one that a leader has sent. */
 final class SnapshotInstaller {
+    private static final long RETRY_DELAY_MICROS = 5_000;
+
     private final GroupContext group;
     private final RaftLog log;
     private final Compactor compactor;
@@ -30,7 +32,7 @@ final class SnapshotInstaller {
         }
     }
 
-    /** Returns whether a received snapshot is being saved. The log must not change meanwhile, even in a later term. */
+    /** Returns whether a received snapshot is being installed. The log must not change meanwhile, even in a later term. */
     boolean isInstalling() {
         return installing;
     }
@@ -41,6 +43,21 @@ final class SnapshotInstaller {
 
     void installSnapshot(SnapshotHeader header, ByteString content) {
         installing = true;
+        if (log.getCommitIndex() < log.getLastIndex()) {
+            log.commitProvenEntries(group.getStateMachine().readLastIndexesByTerm(content));
+            group.requestFlush();
+        }
+        saveWhenPrepared(header, content);
+    }
+
+    private void saveWhenPrepared(SnapshotHeader header, ByteString content) {
+        if (group.isClosed()) {
+            return;
+        }
+        if (!canInstall() || !group.getStateMachine().prepareForSnapshot(log.getCommitIndex())) {
+            group.getNode().scheduler.schedule(RETRY_DELAY_MICROS, () -> saveWhenPrepared(header, content));
+            return;
+        }
         log.saveSnapshot(header, () -> content, () -> {
             installing = false;
             group.getNode().incrementCounter(Counter.SNAPSHOTS_INSTALLED);
