@@ -1,5 +1,7 @@
 package io.callswitch.assembly;
 
+import io.callswitch.protocol.Trunks;
+import static org.assertj.core.api.Assertions.tuple;
 import static io.callswitch.assembly.TestCluster.SECOND;
 import static io.callswitch.assembly.TestCluster.getErrorCode;
 import static io.callswitch.assembly.TestCluster.getValue;
@@ -458,18 +460,23 @@ class RecoveryTest {
     }
 
     @Test
-    @ExpectedFailure(bug = "leads-35", message = "events of the previous queue")
     void resynchronizesACallThatLeftTheFilterInLostEvents() {
         String callId = traffic.createCall().getCallId();
         simulation.runFor(SECOND);
         getValue(cluster.sendCommand(
                 callId,
                 traffic.createCommand(Command.Type.ENQUEUE).setQueue("sales").build()));
+        String agentLegId = getValue(cluster.sendCommand(
+                        callId,
+                        traffic.createCommand(Command.Type.DIAL).setTo("2041").setAgentId("anna").setTrunk(Trunks.MANUAL).build()))
+                .getLegId();
         simulation.runFor(SECOND);
         isolateNodes("gateway-3");
         getValue(cluster.sendCommand(
                 callId,
                 traffic.createCommand(Command.Type.ENQUEUE).setQueue("support").build()));
+        getValue(cluster.sendCommand(
+                callId, traffic.createCommand(Command.Type.HANGUP).setLegId(agentLegId).build()));
         simulation.runFor(SECOND);
         cluster.switchIds.forEach(
                 nodeId -> cluster.getNode(nodeId).getReplication().getLogs().forEach(ReplicatedLog::requestSnapshot));
@@ -477,18 +484,23 @@ class RecoveryTest {
 
         loseDisksAndRecover(List.of("gateway-1", "gateway-2", "gateway-4"));
 
-        assertThat(readEventTypes("support")).contains(EventType.CALL_RESYNCHRONIZED);
-        List<EventType> salesTypes = readEventTypes("sales");
-        assertThat(salesTypes).contains(EventType.CALL_ENQUEUED);
-        assertThat(salesTypes).as("events of the previous queue").contains(EventType.CALL_RESYNCHRONIZED);
+        for (Filter.Builder filter : List.of(
+                Filter.newBuilder().addQueues("support"),
+                Filter.newBuilder().addQueues("sales"),
+                Filter.newBuilder().addAgentIds("anna"))) {
+            assertThat(readResynchronizations(filter))
+                    .as(filter.toString())
+                    .extracting(event -> event.getCall().getQueue(), event -> event.getCall().getLegsCount())
+                    .containsExactly(tuple("support", 1));
+        }
+        assertThat(readResynchronizations(Filter.newBuilder().addAgentIds("ben"))).isEmpty();
     }
 
-    private List<EventType> readEventTypes(String queue) {
-        var source =
-                new StreamRequest.Ephemeral(Filter.newBuilder().addQueues(queue).build());
+    private List<Event> readResynchronizations(Filter.Builder filter) {
+        var source = new StreamRequest.Ephemeral(filter.build());
         var floorOffset = OptionalLong.of(cluster.getFeed("gateway-1").getFloorOffset());
         return TestStream.openStream(cluster, source, floorOffset).events.stream()
-                .map(Event::getType)
+                .filter(event -> event.getType() == EventType.CALL_RESYNCHRONIZED)
                 .toList();
     }
 

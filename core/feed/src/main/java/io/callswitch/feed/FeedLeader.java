@@ -1,5 +1,6 @@
 package io.callswitch.feed;
 
+import io.callswitch.feed.recovery.GapEntries;
 import io.callswitch.feed.proto.OperationBatch;
 import io.callswitch.feed.proto.Retention;
 import io.callswitch.feed.recovery.Reconciliation;
@@ -27,6 +28,7 @@ final class FeedLeader {
     private final PublicationIntake intake;
     private final EntryProposer proposer;
     private final Reconciliation reconciliation;
+    private final GapEntries gapEntries;
 
     FeedLeader(
             Environment environment,
@@ -56,6 +58,7 @@ final class FeedLeader {
                 () -> store.canAcceptEvents() && environment.scheduler().getMonotonicMicros() >= firstEntryMicros);
         reconciliation = new Reconciliation(
                 environment, replication, state.getSequencer(), store, proposer, cluster::getShardCount);
+        gapEntries = new GapEntries(state.getSequencer(), store);
         if (state.getOffsets().needsBase(log.getTerm())) {
             proposer.addRecoveryStep(state.getOffsets()
                     .planBase(
@@ -78,8 +81,9 @@ final class FeedLeader {
         var entry = new PublicationReader(message.getPublication());
         boolean refusingEvents = space.isRefusingEvents();
         while (!refusingEvents && !proposer.isFull() && entry.readEntry()) {
-            if (intake.acceptEntry(senderId, entry)) {
-                proposer.addShardEntry(entry);
+            PublicationReader prepared = gapEntries.prepareEntry(entry);
+            if (prepared != null && intake.acceptEntry(senderId, prepared)) {
+                proposer.addShardEntry(prepared);
                 hasAcceptedEntry = true;
             }
         }
@@ -118,6 +122,7 @@ final class FeedLeader {
     }
 
     void reconcileShards() {
+        gapEntries.onTick();
         reconciliation.onTick();
     }
 

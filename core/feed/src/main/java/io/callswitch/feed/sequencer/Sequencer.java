@@ -1,5 +1,6 @@
 package io.callswitch.feed.sequencer;
 
+import com.google.protobuf.ByteString;
 import io.callswitch.feed.EventBatch;
 import io.callswitch.feed.codec.EventHeader;
 import io.callswitch.feed.codec.ReleasedEvents;
@@ -151,6 +152,11 @@ public final class Sequencer {
                         .map(event -> event.getString(Event.TENANT_FIELD_NUMBER))
                         .findFirst()
                         .orElse(null);
+    }
+
+    /** Returns the held events, in arrival order. */
+    public List<ByteString> listHeldEvents() {
+        return List.copyOf(holdback.getHeldEvents());
     }
 
     public int getHeldEventCount() {
