@@ -14,6 +14,16 @@ which that change kept. The journal infers it from a missing sequence number bef
 
 **Test:** `RestoreTest.reportsEventsLostBetweenSegmentsAndLogsInTimeSearchHistoryAndJournal`.
 
-**Open, and older than that attempt:** If the switch nodes are copies too, a call with an event after the gap can stay `active` in the history, with
-`truncated: true`, although its owner answers 410. From reading, the feed's live calls lack it, so the reconciliation never withdraws it. No fix was attempted.
-The expected failure is `RestoreTest.reportsNoCallAsActiveThatARecoveryFromOldSegmentsHasLost`.
+## A lost call stayed `active` in the history
+
+This was older than that attempt. If the switch nodes were copies too, a call with an event after the gap stayed `active`, although its owner answered 410.
+
+**Cause:** After events that no replica holds, the feed's live calls start empty. The reconciliation compares only those with the shards, so it never withdrew
+the call. With healthy shards, the same cause left live calls out of every snapshot.
+
+**Fix:** The replay keeps the id and filter values of each call that has events and no state (`UnknownCalls`). The entry that raises the floor past the gap starts a
+reconciliation. In it, each owner resynchronizes the active calls that the feed lacks, and withdraws the other unknown ones.
+
+**Rejected:** Checking the history's results against the live calls. Streams and snapshots would have stayed wrong.
+
+**Tests:** `RestoreTest.reportsNoCallAsActiveThatARecoveryFromOldSegmentsHasLost`, and `resynchronizesTheLiveCallsWhoseStatesEveryReplicaOfTheFeedHasLost`.

@@ -1,11 +1,10 @@
 package io.callswitch.assembly;
 
-import io.callswitch.protocol.Trunks;
-import static org.assertj.core.api.Assertions.tuple;
 import static io.callswitch.assembly.TestCluster.SECOND;
 import static io.callswitch.assembly.TestCluster.getErrorCode;
 import static io.callswitch.assembly.TestCluster.getValue;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
 import io.callswitch.controller.TokenRegistry;
 import io.callswitch.controller.proto.ControllerMessage;
@@ -20,6 +19,7 @@ import io.callswitch.protocol.ClusterSetting;
 import io.callswitch.protocol.ClusterSettings;
 import io.callswitch.protocol.ErrorCode;
 import io.callswitch.protocol.Result;
+import io.callswitch.protocol.Trunks;
 import io.callswitch.protocol.proto.CallState;
 import io.callswitch.protocol.proto.ClusterNode;
 import io.callswitch.protocol.proto.Command;
@@ -468,7 +468,11 @@ class RecoveryTest {
                 traffic.createCommand(Command.Type.ENQUEUE).setQueue("sales").build()));
         String agentLegId = getValue(cluster.sendCommand(
                         callId,
-                        traffic.createCommand(Command.Type.DIAL).setTo("2041").setAgentId("anna").setTrunk(Trunks.MANUAL).build()))
+                        traffic.createCommand(Command.Type.DIAL)
+                                .setTo("2041")
+                                .setAgentId("anna")
+                                .setTrunk(Trunks.MANUAL)
+                                .build()))
                 .getLegId();
         simulation.runFor(SECOND);
         isolateNodes("gateway-3");
@@ -476,7 +480,8 @@ class RecoveryTest {
                 callId,
                 traffic.createCommand(Command.Type.ENQUEUE).setQueue("support").build()));
         getValue(cluster.sendCommand(
-                callId, traffic.createCommand(Command.Type.HANGUP).setLegId(agentLegId).build()));
+                callId,
+                traffic.createCommand(Command.Type.HANGUP).setLegId(agentLegId).build()));
         simulation.runFor(SECOND);
         cluster.switchIds.forEach(
                 nodeId -> cluster.getNode(nodeId).getReplication().getLogs().forEach(ReplicatedLog::requestSnapshot));
@@ -490,10 +495,13 @@ class RecoveryTest {
                 Filter.newBuilder().addAgentIds("anna"))) {
             assertThat(readResynchronizations(filter))
                     .as(filter.toString())
-                    .extracting(event -> event.getCall().getQueue(), event -> event.getCall().getLegsCount())
+                    .extracting(
+                            event -> event.getCall().getQueue(),
+                            event -> event.getCall().getLegsCount())
                     .containsExactly(tuple("support", 1));
         }
-        assertThat(readResynchronizations(Filter.newBuilder().addAgentIds("ben"))).isEmpty();
+        assertThat(readResynchronizations(Filter.newBuilder().addAgentIds("ben")))
+                .isEmpty();
     }
 
     private List<Event> readResynchronizations(Filter.Builder filter) {

@@ -389,7 +389,6 @@ class RestoreTest {
     }
 
     @Test
-    @ExpectedFailure(bug = "floors-2", message = "status in the history")
     void reportsNoCallAsActiveThatARecoveryFromOldSegmentsHasLost() {
         String callId = traffic.createCall().getCallId();
         createAndEndCalls(120);
@@ -414,11 +413,36 @@ class RestoreTest {
         assertThat(findSummaries(callId))
                 .extracting(call -> call.getEnd().status())
                 .as("status in the history")
-                .doesNotContain(CallState.Status.ACTIVE);
+                .containsExactly(CallState.Status.ENDED);
     }
 
     @Test
-    @ExpectedFailure(bug = "floors-3", message = "hangups of the successor")
+    void resynchronizesTheLiveCallsWhoseStatesEveryReplicaOfTheFeedHasLost() {
+        String idleCallId = traffic.createCall().getCallId();
+        String changedCallId = traffic.createCall().getCallId();
+        createAndEndCalls(120);
+        compactGatewayLogs();
+        getValue(cluster.sendCommand(
+                changedCallId,
+                traffic.createCommand(Command.Type.START_RECORDING).build()));
+        String laterCallId = traffic.createCall().getCallId();
+        cluster.simulation.runFor(SECOND);
+
+        deleteAllButOldestSegment(cluster.gatewayIds);
+        cluster.gatewayIds.forEach(cluster::startNode);
+        cluster.simulation.runFor(15 * SECOND);
+
+        assertThat(cluster.readLiveCalls("gateway-1"))
+                .extracting(CallState::getCallId)
+                .containsExactlyInAnyOrder(idleCallId, changedCallId, laterCallId);
+        assertThat(cluster.readFeed("gateway-1"))
+                .filteredOn(event -> event.getType() == EventType.CALL_RESYNCHRONIZED)
+                .extracting(Event::getCallId)
+                .containsExactlyInAnyOrder(idleCallId, changedCallId);
+        traffic.verifyAndEndCalls();
+    }
+
+    @Test
     void followsOrRefusesACallFilterWhoseJoinWasLostBetweenSegmentsAndLogs() {
         String callId = traffic.createCall().getCallId();
         String otherCallId = traffic.createCall().getCallId();
@@ -508,7 +532,13 @@ class RestoreTest {
 
     /** Loses the events between the oldest segment and the last {@link #compactGatewayLogs}. */
     private void recoverFromCopiesWithOldestSegment() {
-        stopNodes(nodeIds);
+        deleteAllButOldestSegment(nodeIds);
+        startFromCopies(copyDisks(nodeIds));
+        cluster.recoverGroups();
+    }
+
+    private void deleteAllButOldestSegment(List<String> stoppedNodeIds) {
+        stopNodes(stoppedNodeIds);
         for (String nodeId : cluster.gatewayIds) {
             SimulatedDisk disk = getDisk(nodeId);
             disk.listFiles().stream()
@@ -516,9 +546,6 @@ class RestoreTest {
                     .skip(1)
                     .forEach(disk::delete);
         }
-
-        startFromCopies(copyDisks(nodeIds));
-        cluster.recoverGroups();
     }
 
     private RecoveryPlan recoverGroups(boolean forced) {

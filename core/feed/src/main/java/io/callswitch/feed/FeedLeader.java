@@ -1,8 +1,8 @@
 package io.callswitch.feed;
 
-import io.callswitch.feed.recovery.GapEntries;
 import io.callswitch.feed.proto.OperationBatch;
 import io.callswitch.feed.proto.Retention;
+import io.callswitch.feed.recovery.GapEntries;
 import io.callswitch.feed.recovery.Reconciliation;
 import io.callswitch.feed.sequencer.EntryProposer;
 import io.callswitch.feed.sequencer.PublicationIntake;
@@ -14,12 +14,14 @@ import io.callswitch.protocol.proto.PublicationMessage;
 import io.callswitch.replication.ReplicatedLog;
 import io.callswitch.replication.Replication;
 import io.callswitch.runtime.Environment;
+import io.callswitch.runtime.PeerFormats;
 import io.callswitch.runtime.Worker;
 import java.util.List;
 
 /** What the feed's leader does in one term. */
 final class FeedLeader {
     private final String nodeId;
+    private final PeerFormats formats;
     private final ClusterView cluster;
     private final ReplicatedLog log;
     private final FeedState state;
@@ -41,6 +43,7 @@ final class FeedLeader {
             FeedSpace space,
             List<Worker> compressors) {
         nodeId = environment.nodeId();
+        formats = environment.network().getFormats();
         this.cluster = cluster;
         this.log = log;
         this.state = state;
@@ -139,10 +142,14 @@ final class FeedLeader {
         long floorOffset = state.getFloorOffset();
         if (forcedOffset > floorOffset
                 || (agedOffset > floorOffset && state.limitToCursors(agedOffset) > floorOffset)) {
-            proposer.setRetention(Retention.newBuilder()
-                    .setAgedOffset(agedOffset)
-                    .setForcedOffset(forcedOffset)
-                    .build());
+            var retention = Retention.newBuilder().setAgedOffset(agedOffset).setForcedOffset(forcedOffset);
+            long lostOffset = Math.min(state.getOffsets().toPublic(store.getSkippedOffset()), state.getEndOffset());
+            if (lostOffset > floorOffset && formats.canWriteFormat4()) {
+                retention
+                        .setLostOffset(lostOffset)
+                        .setLineageLost(state.getOffsets().toPublic(store.getLostLineageOffset()) > floorOffset);
+            }
+            proposer.setRetention(retention.build());
         }
     }
 

@@ -145,10 +145,24 @@ final class FeedStateMachine implements StateMachine {
             }
         }
         if (retention != null) {
-            // Cursors are checked here, not when proposing, because a seek or a put may have been applied in between.
-            state.raiseFloor(retention.getForcedOffset());
-            state.raiseFloor(state.limitToCursors(retention.getAgedOffset()));
-            store.removeThrough(state.getOffsets().toStored(state.getFloorOffset()));
+            applyRetention(retention);
+        }
+    }
+
+    private void applyRetention(Retention retention) {
+        boolean reportsLoss = retention.getLostOffset() > state.getFloorOffset();
+        state.raiseFloor(Math.max(retention.getForcedOffset(), retention.getLostOffset()));
+        // Cursors are checked here, not when proposing, because a seek or a put may have been applied in between.
+        state.raiseFloor(state.limitToCursors(retention.getAgedOffset()));
+        store.removeThrough(state.getOffsets().toStored(state.getFloorOffset()));
+        if (reportsLoss) {
+            state.getSequencer().recordLostCalls();
+        }
+        // Even after the lost events, a filter would miss the successors of its calls, and a consumer the ends of lost
+        // calls.
+        if (reportsLoss && retention.getLineageLost()) {
+            availability.reset("every replica has lost the joins of live calls");
+            state.expireAllOffsets();
         }
     }
 

@@ -58,9 +58,11 @@ public final class GapEntries {
             waitingShards.add(entry.getShard());
             return null;
         }
-        List<ByteString> events = new EventBatch(0, entry.getEventCount(), entry.getEvents().toByteArray()).getEvents().stream()
-                .map(event -> addPublishedValues(Messages.parseMessage(Event.parser(), event), published))
-                .toList();
+        List<ByteString> events = new EventBatch(
+                        0, entry.getEventCount(), entry.getEvents().toByteArray())
+                .getEvents().stream()
+                        .map(event -> addPublishedValues(Messages.parseMessage(Event.parser(), event), published))
+                        .toList();
         var publication = new PublicationBuilder();
         publication.addGap(entry.getPreviousIndex(), entry.getIndex(), gap, events);
         var replacement = new PublicationReader(publication.takePublication());
@@ -69,7 +71,9 @@ public final class GapEntries {
 
     /** Starts one read for all waiting shards, and forgets the calls of the shards that have advanced. */
     public void onTick() {
-        publishedByShard.entrySet().removeIf(shard -> shard.getValue().index() != sequencer.getLastIndex(shard.getKey()));
+        publishedByShard
+                .entrySet()
+                .removeIf(shard -> shard.getValue().index() != sequencer.getLastIndex(shard.getKey()));
         if (reading || waitingShards.isEmpty()) {
             return;
         }

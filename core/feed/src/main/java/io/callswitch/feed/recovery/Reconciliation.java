@@ -94,7 +94,7 @@ public final class Reconciliation {
             proposer.addRecoveryStep(
                     RecoveryStep.newBuilder().setLossCount(lossCount).setClearTruncations(true));
         } else {
-            sendLiveCalls(losses.getEventsLost());
+            sendLiveCalls(losses);
         }
     }
 
@@ -146,7 +146,7 @@ public final class Reconciliation {
         return sequencer.getLastIndex(inventory.getShard()) >= inventory.getLastEventIndex();
     }
 
-    private void sendLiveCalls(boolean eventsLost) {
+    private void sendLiveCalls(LossState losses) {
         reading = true;
         store.getQueries().readAllLiveCallsOnce(result -> {
             reading = false;
@@ -154,11 +154,16 @@ public final class Reconciliation {
                 Map<Integer, List<LiveCall>> callsByShard = snapshot.calls().stream()
                         .collect(Collectors.groupingBy(call ->
                                 CallIds.parseShard(call.wrapState().getString(CallState.CALL_ID_FIELD_NUMBER))));
+                Map<Integer, List<CallState>> unknownCallsByShard = snapshot.unknownCalls().stream()
+                        .filter(_ -> losses.getCallsLost())
+                        .collect(Collectors.groupingBy(call -> CallIds.parseShard(call.getCallId())));
                 for (int shard = 0; shard < shardCount.getAsInt(); shard++) {
                     var repair = request.clone()
                             .setShard(shard)
                             .setPhase(ReconciliationPhase.REPAIR)
-                            .setEventsLost(eventsLost);
+                            .setEventsLost(losses.getEventsLost())
+                            .setCallsLost(losses.getCallsLost())
+                            .addAllUnknownCalls(unknownCallsByShard.getOrDefault(shard, List.of()));
                     callsByShard.getOrDefault(shard, List.of()).forEach(call -> addLiveCall(repair, call));
                     sendToOwner(repair);
                 }

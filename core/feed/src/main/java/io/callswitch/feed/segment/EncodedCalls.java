@@ -6,8 +6,10 @@ import io.callswitch.feed.codec.CallKeys;
 import io.callswitch.feed.proto.Filter;
 import io.callswitch.feed.proto.SegmentRecord;
 import io.callswitch.feed.proto.StoredCalls;
+import io.callswitch.protocol.proto.CallState;
 import io.callswitch.protocol.proto.Event;
 import io.callswitch.protocol.wire.WireMessage;
+import io.callswitch.runtime.Messages;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.Comparator;
@@ -22,6 +24,7 @@ final class EncodedCalls {
     private static final int FORMAT_VERSION = 2;
 
     private static final int RECORD_BYTES = 160 << 10;
+    private static final int UNKNOWN_CALLS_PER_RECORD = 2048;
 
     /** Each has its calls by key, oldest first. */
     private final List<Long2ObjectLinkedOpenHashMap<EncodedCall>> partitions = Stream.generate(
@@ -32,6 +35,7 @@ final class EncodedCalls {
     /** One for each partition, from the first query by agent or queue on. A replay for a checkpoint needs none. */
     private List<AgentQueueIndex> indexes = List.of();
 
+    private final UnknownCalls unknownCalls = new UnknownCalls();
     private long nextRestoredOrder = Long.MIN_VALUE;
 
     /** Passes each record that {@link #writeCalls} wrote to {@code consumer}. */
@@ -52,6 +56,7 @@ final class EncodedCalls {
 
     void removeCall(long callKey) {
         removeFromIndex(callKey, partitions.get(selectPartition(callKey)).remove(callKey));
+        unknownCalls.removeCall(callKey);
     }
 
     /** Applies the event at {@code offset}, which does not close its call. */
@@ -61,11 +66,14 @@ final class EncodedCalls {
         // A resynchronization has sequence 0.
         if (event.getLong(Event.SEQUENCE_FIELD_NUMBER) <= 1) {
             removeFromIndex(callKey, call);
+            unknownCalls.removeCall(callKey);
             call = new EncodedCall(callKey, call == null ? offset : call.getCreationOrder());
             callsByKey.put(callKey, call);
         }
         // A call is unknown after its first event only if that event was lost on every replica.
-        if (call != null) {
+        if (call == null) {
+            unknownCalls.addEvent(event);
+        } else {
             call.applyEvent(event);
             if (!indexes.isEmpty()) {
                 indexes.get(selectPartition(callKey)).updateCall(call, event);
@@ -92,6 +100,10 @@ final class EncodedCalls {
                 .toList();
     }
 
+    List<CallState> listUnknownCalls() {
+        return List.copyOf(unknownCalls.getCalls());
+    }
+
     /** Syncs each record, because one large sync would delay the write-ahead log. */
     void writeCalls(SegmentFile file) {
         var stored = StoredCalls.newBuilder();
@@ -106,6 +118,12 @@ final class EncodedCalls {
                 recordBytes = 0;
             }
         }
+        for (CallState call : unknownCalls.getCalls()) {
+            if (stored.addUnknownCalls(call.toByteString()).getUnknownCallsCount() == UNKNOWN_CALLS_PER_RECORD) {
+                writeRecord(file, stored);
+                stored.clear();
+            }
+        }
         writeRecord(file, stored.setLast(true));
     }
 
@@ -116,6 +134,8 @@ final class EncodedCalls {
                         .get(selectPartition(call.getKey()))
                         .put(call.getKey(), new EncodedCall(nextRestoredOrder++, call));
             }
+            stored.getUnknownCallsList()
+                    .forEach(call -> unknownCalls.addCall(Messages.parseMessage(CallState.parser(), call)));
         });
     }
 

@@ -23,6 +23,7 @@ final class Lineage {
     private PackedEdges segmentEdges = new PackedEdges();
 
     private long maxTimeMicros;
+    private long lostOffset;
 
     Lineage() {
         this(LineageState.getDefaultInstance(), 0);
@@ -41,7 +42,21 @@ final class Lineage {
             throw new IllegalStateException("The segment that begins at offset " + checkpoint.getFirstOffset()
                     + " has format version " + checkpoint.getFormatVersion() + ", expected " + FORMAT_VERSION);
         }
-        return new Lineage(checkpoint.getLineage(), checkpoint.getMaxTimeMicros());
+        var lineage = new Lineage(checkpoint.getLineage(), checkpoint.getMaxTimeMicros());
+        lineage.lostOffset = checkpoint.getLostLineageOffset();
+        return lineage;
+    }
+
+    /** Returns the lineage after events through {@code lostOffset} that no replica holds. */
+    static Lineage createAfterLoss(long lostOffset) {
+        var lineage = new Lineage();
+        lineage.lostOffset = lostOffset;
+        return lineage;
+    }
+
+    /** Returns the offset through which joins and splits are lost, or 0. */
+    long getLostOffset() {
+        return lostOffset;
     }
 
     /** Returns what a segment's {@code state} holds before {@code nextEdge}, a join or split, or all of it if that is null. */
@@ -119,6 +134,7 @@ final class Lineage {
                 .setFirstOffset(firstOffset)
                 .setLineage(inheritedState)
                 .setMaxTimeMicros(maxTimeMicros)
+                .setLostLineageOffset(lostOffset)
                 .build();
     }
 }

@@ -5,6 +5,7 @@ import io.callswitch.feed.EventBatch;
 import io.callswitch.feed.LiveCallsSnapshot;
 import io.callswitch.feed.proto.ClosedCalls;
 import io.callswitch.feed.proto.Filter;
+import io.callswitch.protocol.proto.CallState;
 import io.callswitch.runtime.Disk;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
@@ -97,7 +98,9 @@ public final class Projection {
     }
 
     public LiveCallsSnapshot findLiveCalls(Filter filter, Descendants descendants) {
-        return new LiveCallsSnapshot(offset, calls.findCandidates(filter, descendants), descendants);
+        List<CallState> unknownCalls =
+                filter.equals(Filter.getDefaultInstance()) ? calls.listUnknownCalls() : List.of();
+        return new LiveCallsSnapshot(offset, calls.findCandidates(filter, descendants), descendants, unknownCalls);
     }
 
     /** Writes the file for {@link ReplayPlanner#installCheckpoint}. */

@@ -101,7 +101,9 @@ public final class SegmentLog {
                 run.getDamageCount(),
                 planner.findDueOffset() > 0,
                 backfill.findCopiedOffset(),
-                run.getDetachedOffset() != Long.MAX_VALUE);
+                run.getDetachedOffset() != Long.MAX_VALUE,
+                skippedOffset,
+                run.getActive().getLineage().getLostOffset());
     }
 
     private long getRequiredFloorOffset() {
@@ -299,7 +301,7 @@ public final class SegmentLog {
                     getLastOffset() + 1,
                     firstOffset - 1);
             skippedOffset = firstOffset - 1;
-            restartWithoutCalls(firstOffset, new Lineage());
+            restartWithoutCalls(firstOffset, Lineage.createAfterLoss(skippedOffset));
         }
     }
 
@@ -372,6 +374,8 @@ public final class SegmentLog {
      * @param requiredFloorOffset the lowest retention floor that explains the absence of the events before the run
      * @param deletedOffset the offset before the run if retention has deleted the events through it, and otherwise 0
      * @param backfilledOffset the last offset that a running {@link Backfill} has copied, or -1
+     * @param skippedOffset the last offset that this process has skipped because no replica could send it
+     * @param lostLineageOffset the offset through which joins and splits are lost, or 0
      */
     public record Status(
             long lastOffset,
@@ -386,5 +390,7 @@ public final class SegmentLog {
             long damageCount,
             boolean checkpointDue,
             long backfilledOffset,
-            boolean hasDetachedSegments) {}
+            boolean hasDetachedSegments,
+            long skippedOffset,
+            long lostLineageOffset) {}
 }

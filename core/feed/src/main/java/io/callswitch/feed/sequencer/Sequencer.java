@@ -84,6 +84,12 @@ public final class Sequencer {
         startReconciliation();
     }
 
+    /** Starts a reconciliation in which the shards report the calls whose states every replica has lost. */
+    public void recordLostCalls() {
+        startReconciliation();
+        losses = losses.toBuilder().setCallsLost(true).build();
+    }
+
     public void applyRecoveryStep(RecoveryStep step, ReleasedEvents released) {
         if (step.getStart() && !losses.getReconciling()) {
             startReconciliation();

@@ -50,7 +50,7 @@ public final class EventStore {
     private final SegmentLog segments;
     private final CopySource copySource;
 
-    private SegmentLog.Status status = new SegmentLog.Status(0, 0, 0, 0, 0, 0, 0, 0, 0, false, -1, false);
+    private SegmentLog.Status status = new SegmentLog.Status(0, 0, 0, 0, 0, 0, 0, 0, 0, false, -1, false, 0, 0);
     private boolean opened;
     private boolean backfilled;
     private long endOffset;
@@ -163,6 +163,16 @@ public final class EventStore {
     /** Returns the lowest retention floor at which the segments fit the size cap and hold every retained event. */
     public long getSizeFloorOffset() {
         return status.maxStoredBytes() == maxStoredBytes ? status.sizeFloorOffset() : 0;
+    }
+
+    /** Returns the last offset that this process has skipped because no replica could send it. */
+    public long getSkippedOffset() {
+        return status.skippedOffset();
+    }
+
+    /** Returns the offset through which every replica has lost the joins and splits, or 0. */
+    public long getLostLineageOffset() {
+        return status.lostLineageOffset();
     }
 
     /** Sets the size cap, and whether expired segments must be deleted at once. */

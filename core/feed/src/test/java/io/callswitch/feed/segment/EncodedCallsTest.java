@@ -22,6 +22,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -90,6 +91,40 @@ class EncodedCallsTest {
         }
     }
 
+    @Test
+    void listsTheCallsWhoseFirstEventsAreLostUntilTheyEndOrAreResynchronized() {
+        List<String> callIds =
+                IntStream.range(0, 3000).mapToObj(number -> "c0-" + number).toList();
+        for (String callId : callIds) {
+            applyEvent(Event.newBuilder()
+                    .setCallId(callId)
+                    .setSequence(2)
+                    .setQueue("sales")
+                    .build());
+        }
+        actual.removeCall(CallKeys.toCallKey(callIds.get(0)));
+        applyEvent(createEvent(callIds.get(1))
+                .setType(EventType.CALL_RESYNCHRONIZED)
+                .clearSequence()
+                .build());
+
+        for (EncodedCalls calls : List.of(actual, copyThroughCheckpoint())) {
+            assertThat(calls.findCandidates(Filter.getDefaultInstance(), NO_DESCENDANTS))
+                    .hasSize(1);
+            assertThat(calls.listUnknownCalls())
+                    .allMatch(call -> call.getQueue().equals("sales"))
+                    .extracting(CallState::getCallId)
+                    .containsExactlyInAnyOrderElementsOf(callIds.subList(2, callIds.size()));
+        }
+    }
+
+    private void applyEvent(Event event) {
+        actual.applyEvent(
+                CallKeys.toCallKey(event.getCallId()),
+                ++lastOffset,
+                WireMessage.wrapContent(event.toByteString(), WireEvent.LAST_FIELD));
+    }
+
     private EncodedCalls copyThroughCheckpoint() {
         var restored = new EncodedCalls();
         try (var file = new SegmentFile(
@@ -109,10 +144,7 @@ class EncodedCallsTest {
             if (event.getType() == EventType.CALL_ENDED) {
                 actual.removeCall(CallKeys.toCallKey(event.getCallId()));
             } else {
-                actual.applyEvent(
-                        CallKeys.toCallKey(event.getCallId()),
-                        ++lastOffset,
-                        WireMessage.wrapContent(event.toByteString(), WireEvent.LAST_FIELD));
+                applyEvent(event);
             }
         }
     }

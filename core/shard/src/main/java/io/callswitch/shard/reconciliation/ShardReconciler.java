@@ -154,6 +154,9 @@ public final class ShardReconciler {
                         () -> endCall(published, request.getLastEventMicrosByCallOrDefault(published.getCallId(), 0)));
             }
         }
+        if (request.getCallsLost()) {
+            planLostCalls(current, request, closedInFeed, repairs);
+        }
         for (TransactionId transaction : current.inDoubt) {
             Lock lock = shard.findLock(transaction);
             if (lock != null && current.markedLocks.contains(lock)) {
@@ -172,6 +175,32 @@ public final class ShardReconciler {
                     Transition.EMPTY));
         }
         return repairs;
+    }
+
+    /**
+     * Publishes the state of each active call that the feed lacks, and withdraws each other call of which it has only later events.
+     * A locked call may be missing because a join has superseded it, so it waits for a later pass.
+     */
+    private void planLostCalls(
+            Pass current, ReconciliationRequest request, Set<Long> missingNumbers, List<Runnable> repairs) {
+        for (CallState unknown : request.getUnknownCallsList()) {
+            if (current.recovering || !current.activeNumbers.contains(CallIds.parseCallNumber(unknown.getCallId()))) {
+                repairs.add(() -> withdrawCall(unknown, request));
+            }
+        }
+        if (!current.recovering) {
+            Set<Long> unlockedNumbers = new LinkedHashSet<>(missingNumbers);
+            state.getLocks().forEach(lock -> unlockedNumbers.remove(lock.callNumber()));
+            unlockedNumbers.forEach(number -> repairs.add(() -> resynchronizeCall(number)));
+        }
+    }
+
+    private void resynchronizeCall(long number) {
+        WireCall call = shard.findCall(number);
+        if (call != null && call.isActive()) {
+            Event event = CallEngine.createResynchronization(call.decodeState(), /* live= */ true, context);
+            shard.proposeRepair(Control.newBuilder(), Transition.ofEvents(Transition.EMPTY, event));
+        }
     }
 
     /** Hangs up a call from the state that consumers have seen, so its sequence continues and no leg hangs up twice. */
