@@ -4,7 +4,7 @@ import { readFileSync } from "node:fs";
 import { type AddressInfo, connect, createServer } from "node:net";
 import { test, type TestContext } from "node:test";
 import type { NewToken, Subscription } from "@callswitch/sdk";
-import { testExpectedFailure, waitUntil } from "@callswitch/testing";
+import { waitUntil } from "@callswitch/testing";
 import pg from "pg";
 import { startFixture } from "../support/test-fixture.js";
 import { startProxy } from "../support/test-proxy.js";
@@ -85,36 +85,33 @@ test("billing exits if its database loses bills while it runs", async (context) 
   await assert.rejects(billing.waitForOutput(await createEndedLeg()), /has lost bills/);
 });
 
-testExpectedFailure(
-  "a seek bills the lost legs again, although billing has restarted on its emptied database",
-  { bug: "leads-34", message: "bills after the seek" },
-  async (context) => {
-    const { database, environment } = await startDatabase(context, "emptied");
-    const countBills = async () => (await database.query("TABLE bills")).rows.length;
-    async function billNewLeg(...commandArguments: string[]): Promise<void> {
-      const billing = startExample("billing", commandArguments, environment);
-      await billing.waitForOutput(await createEndedLeg());
-      await waitForAcknowledgment("emptied");
-      await billing.kill();
-    }
-    const seekToEarliest = () =>
-      client.sendRequest("POST", "/v1/subscriptions/billing/seek?application=emptied", { start: "earliest" });
-    await billNewLeg();
-    const lostCount = await countBills();
-    await database.query("TRUNCATE bills, totals, progress");
-    await billNewLeg();
+test("a seek bills the lost legs again, although billing has restarted on its emptied database", async (context) => {
+  const { database, environment } = await startDatabase(context, "emptied");
+  const countBills = async () => (await database.query("TABLE bills")).rows.length;
+  async function billNewLeg(...commandArguments: string[]): Promise<void> {
+    const billing = startExample("billing", commandArguments, environment);
+    await billing.waitForOutput(await createEndedLeg());
+    await waitForAcknowledgment("emptied");
+    await billing.kill();
+  }
+  const seekToEarliest = () =>
+    client.sendRequest("POST", "/v1/subscriptions/billing/seek?application=emptied", { start: "earliest" });
+  await billNewLeg();
+  const lostCount = await countBills();
+  await database.query("TRUNCATE bills, totals, progress");
+  await billNewLeg();
 
-    await seekToEarliest();
-    await billNewLeg();
-    const countAfterSeek = await countBills();
+  await seekToEarliest();
+  await billNewLeg();
+  assert.equal(await countBills(), lostCount + 2, "bills after the seek");
+  const totals = await database.query<{ sum: string }>("SELECT sum(leg_count) FROM totals");
+  assert.equal(Number(totals.rows[0]!.sum), lostCount + 2, "legs in the totals");
 
-    await seekToEarliest();
-    await database.query("DELETE FROM progress");
-    await billNewLeg("--after-restore");
-    assert.equal(await countBills(), lostCount + 3, "bills after the deletion of the progress");
-    assert.equal(countAfterSeek, lostCount + 2, "bills after the seek");
-  },
-);
+  await seekToEarliest();
+  await database.query("DELETE FROM progress");
+  await billNewLeg("--after-restore");
+  assert.equal(await countBills(), lostCount + 3, "bills after the deletion of the progress");
+});
 
 test("with --after-restore, billing refuses a lost offset if its subscription has expired since", async (context) => {
   const { database, environment } = await startDatabase(context, "expiry");

@@ -13,7 +13,8 @@ interface SavedBill {
 const SUBSCRIPTION = "billing";
 const IDLE_SAVE_INTERVAL_MS = 10_000;
 const DATABASE_TIMEOUT_MS = 20_000;
-const SAVE_BILLS = readFileSync(new URL("save-bills.sql", import.meta.url), "utf8");
+const LOAD_OFFSET = readSql("load-offset.sql");
+const SAVE_BILLS = readSql("save-bills.sql");
 
 // After a restore of the cluster, the stored offsets have expired, and legs that are already billed may end again.
 const isAfterRestore = process.argv.includes("--after-restore");
@@ -58,12 +59,17 @@ setInterval(() => {
 // Any failure ends the process. The other instances take its partitions, and a supervisor restarts it.
 await consumer.done;
 
+function readSql(fileName: string): string {
+  return readFileSync(new URL(fileName, import.meta.url), "utf8");
+}
+
 /** Even CREATE TABLE IF NOT EXISTS needs the privilege CREATE, which a role that only bills may lack. */
 async function createMissingTables(): Promise<void> {
-  const missing = await database.query("SELECT FROM unnest($1::text[]) AS name WHERE to_regclass(name) IS NULL", [
-    ["progress", "bills", "totals"],
-  ]);
-  if (missing.rows.length > 0) await database.query(readFileSync(new URL("schema.sql", import.meta.url), "utf8"));
+  const current = await database.query(
+    `SELECT FROM pg_attribute WHERE attrelid = to_regclass('progress') AND attname = 'replay_end_offset'
+     AND to_regclass('bills') IS NOT NULL AND to_regclass('totals') IS NOT NULL`,
+  );
+  if (current.rows.length === 0) await database.query(readSql("schema.sql"));
 }
 
 function formatProgressKey(partition: number): string {
@@ -101,12 +107,10 @@ async function isOffsetLost(afterOffset: number): Promise<boolean> {
 }
 
 async function loadOffset(partition: number, cursor: number): Promise<number> {
-  const { rows } = await database.query<{ processed_offset: string }>(
-    `INSERT INTO progress VALUES ($1, $2)
-     ON CONFLICT (subscription) DO UPDATE SET processed_offset = progress.processed_offset
-     RETURNING processed_offset`,
-    [formatProgressKey(partition), cursor],
-  );
+  const { rows } = await database.query<{ processed_offset: string }>(LOAD_OFFSET, [
+    formatProgressKey(partition),
+    cursor,
+  ]);
   const offset = Number(rows[0]!.processed_offset);
   confirmedOffsets.set(partition, offset);
   return offset;

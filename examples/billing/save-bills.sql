@@ -1,8 +1,8 @@
--- Stores the bills and corrections $3, and advances the offset of the partition $1 to $2. If $4 is true, it skips legs that have a bill.
+-- Stores the bills and corrections $3, and advances the offset of the partition $1 to $2. If $4 is true, or in a replay, it skips legs that have a bill.
 -- If the stored offset is below $5, it changes nothing and returns no row. If it returns is_stale, it has changed nothing and must run again.
 -- It is one statement, so it holds no lock while it waits for a client that may be dead or frozen.
 WITH locked AS (
-  SELECT processed_offset FROM progress WHERE subscription = $1 AND processed_offset >= $5 FOR UPDATE
+  SELECT processed_offset, replay_end_offset FROM progress WHERE subscription = $1 AND processed_offset >= $5 FOR UPDATE
 ), previous AS (
   -- If the offset has moved since this statement's snapshot, that snapshot may lack the bill that a correction replaces.
   SELECT processed_offset FROM locked INTERSECT SELECT processed_offset FROM progress WHERE subscription = $1
@@ -19,7 +19,10 @@ WITH locked AS (
 ), billed AS (
   INSERT INTO bills
   SELECT leg_id, number, ended_at, cause, talk_ms, estimated FROM batch
-  WHERE NOT (($4 OR is_correction) AND EXISTS (SELECT FROM bills WHERE bills.leg_id = batch.leg_id))
+  WHERE NOT (
+    ($4 OR is_correction OR event_offset <= (SELECT replay_end_offset FROM locked))
+    AND EXISTS (SELECT FROM bills WHERE bills.leg_id = batch.leg_id)
+  )
   RETURNING leg_id, number, talk_ms, 1 AS added_leg_count, talk_ms AS added_ms
 ), corrected AS (
   UPDATE bills SET ended_at = batch.ended_at, cause = batch.cause, talk_ms = batch.talk_ms, estimated = false

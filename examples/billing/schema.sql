@@ -6,6 +6,11 @@ CREATE TABLE IF NOT EXISTS progress (
   processed_offset bigint NOT NULL
 );
 
+-- The partition has no bill of an event through start_offset. A replay skips the billed legs through replay_end_offset.
+ALTER TABLE progress
+  ADD COLUMN IF NOT EXISTS start_offset bigint NOT NULL DEFAULT 0,
+  ADD COLUMN IF NOT EXISTS replay_end_offset bigint NOT NULL DEFAULT 0;
+
 CREATE TABLE IF NOT EXISTS bills (
   leg_id text PRIMARY KEY,
   number text NOT NULL,
