@@ -5,8 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.callswitch.feed.proto.OffsetBase;
 import io.callswitch.feed.proto.OffsetHistory;
 import io.callswitch.feed.proto.RecoveryStep;
+import io.callswitch.protocol.recovery.CounterRange;
 import io.callswitch.protocol.recovery.Generation;
+import io.callswitch.testing.ExpectedFailure;
 import java.util.List;
+import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 
 class OffsetMapTest {
@@ -20,6 +23,21 @@ class OffsetMapTest {
 
         assertThat(offsets.getBaseDelayMicros(5_000_000)).isEqualTo(5_000_000);
         assertThat(offsets.getBaseDelayMicros(1_000_000_000)).isEqualTo(60_000_000);
+    }
+
+    @Test
+    @ExpectedFailure(bug = "J32", message = "first offset of the second recovery")
+    void startsASecondRecoveryOfOneCopyAboveTheOffsetsOfTheFirst() {
+        long eventCount = 100_000_000;
+        var random = new SplittableRandom(1);
+        long firstBase = CounterRange.OFFSETS.chooseBase(eventCount, /* lead= */ 0, NOW_MICROS, random);
+        long nextMicros = NOW_MICROS
+                + 30_000_000
+                + new OffsetMap(OffsetHistory.getDefaultInstance()).getBaseDelayMicros(eventCount);
+
+        long secondBase = CounterRange.OFFSETS.chooseBase(eventCount, /* lead= */ 0, nextMicros, random);
+
+        assertThat(secondBase).as("first offset of the second recovery").isGreaterThan(firstBase + eventCount);
     }
 
     @Test
