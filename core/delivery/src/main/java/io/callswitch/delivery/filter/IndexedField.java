@@ -1,7 +1,9 @@
 package io.callswitch.delivery.filter;
 
+import io.callswitch.calls.WireEvent;
 import io.callswitch.feed.proto.Filter;
 import io.callswitch.protocol.proto.EventType;
+import io.callswitch.protocol.wire.WireMessage;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -29,13 +31,23 @@ public enum IndexedField {
         return filter.getQueuesCount() > 0 ? QUEUE : TYPE;
     }
 
+    /** Returns whether this field's signature is that of {@link RoutingKeys}. */
+    public boolean isRoutingKey() {
+        return this == AGENT || this == QUEUE;
+    }
+
     /** Returns the signature of the event's values of this field, for {@link EventMatcher#isCandidate}. */
-    public long computeSignature(FilterKeys event) {
-        if (this == TYPE) {
-            return Signatures.extendSignature(Signatures.EMPTY, event.type().name());
-        }
-        long signature = addCall(Signatures.EMPTY, event.call());
-        return addCalls(addCalls(signature, event.sources()), event.targets());
+    public long computeSignature(WireMessage event) {
+        return switch (this) {
+            case AGENT, QUEUE -> RoutingKeys.computeSignature(event);
+            case TYPE ->
+                Signatures.extendSignature(
+                        Signatures.EMPTY, WireEvent.readType(event).name());
+            case LINEAGE -> {
+                FilterKeys keys = FilterKeys.fromEvent(event);
+                yield addCalls(addCalls(addCall(Signatures.EMPTY, keys.call()), keys.sources()), keys.targets());
+            }
+        };
     }
 
     Signatures collectValues(EventMatcher matcher) {
@@ -52,7 +64,7 @@ public enum IndexedField {
                 });
     }
 
-    private long addCalls(long signature, List<FilterKeys.Call> calls) {
+    private static long addCalls(long signature, List<FilterKeys.Call> calls) {
         long extended = signature;
         for (int index = 0; index < calls.size(); index++) {
             extended = addCall(extended, calls.get(index));
@@ -60,24 +72,7 @@ public enum IndexedField {
         return extended;
     }
 
-    private long addCall(long signature, FilterKeys.Call call) {
-        return switch (this) {
-            case LINEAGE ->
-                Signatures.extendSignature(Signatures.extendSignature(signature, call.callId()), call.interactionId());
-            case AGENT -> addValues(signature, call.agentIds());
-            case QUEUE ->
-                call.otherQueue().isEmpty()
-                        ? Signatures.extendSignature(signature, call.queue())
-                        : addValues(signature, List.of(call.queue(), call.otherQueue()));
-            case TYPE -> signature;
-        };
-    }
-
-    private static long addValues(long signature, List<String> values) {
-        long extended = signature;
-        for (int index = 0; index < values.size(); index++) {
-            extended = Signatures.extendSignature(extended, values.get(index));
-        }
-        return extended;
+    private static long addCall(long signature, FilterKeys.Call call) {
+        return Signatures.extendSignature(Signatures.extendSignature(signature, call.callId()), call.interactionId());
     }
 }

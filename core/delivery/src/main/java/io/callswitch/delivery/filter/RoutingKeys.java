@@ -1,7 +1,5 @@
 package io.callswitch.delivery.filter;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import io.callswitch.protocol.proto.Event;
 import io.callswitch.protocol.wire.Wire;
 import io.callswitch.protocol.wire.WireMessage;
@@ -35,7 +33,7 @@ public final class RoutingKeys {
             for (int end = fieldEnd - event.getFieldBytes(field); end < fieldEnd; ) {
                 int start = Wire.skipHeader(bytes, end);
                 end = Wire.skipField(bytes, end);
-                signature = Signatures.addHash(signature, hashKey(bytes, start, end));
+                signature = Signatures.addHash(signature, Signatures.hashValue(bytes, start, end));
             }
         }
         return signature;
@@ -70,15 +68,10 @@ public final class RoutingKeys {
     private void countFilter(List<String> keys, int delta) {
         otherFilterCount += keys.isEmpty() ? delta : 0;
         for (String key : keys) {
-            byte[] bytes = key.getBytes(UTF_8);
-            int hash = hashKey(bytes, 0, bytes.length);
+            int hash = Signatures.hashValue(key);
             if (filterCountsByHash.addTo(hash, delta) + delta == 0) {
                 filterCountsByHash.remove(hash);
             }
         }
-    }
-
-    private static int hashKey(byte[] bytes, int start, int end) {
-        return Signatures.truncateHash((int) PostingLists.hashKey(/* seed= */ 0, bytes, start, end));
     }
 }

@@ -1,6 +1,7 @@
 package io.callswitch.delivery.filter;
 
 import it.unimi.dsi.fastutil.HashCommon;
+import java.nio.charset.StandardCharsets;
 import java.util.BitSet;
 import java.util.Collection;
 
@@ -32,7 +33,7 @@ final class Signatures {
         return addHash(signature, hashValue(value));
     }
 
-    /** Returns {@code signature} with a result of {@link #truncateHash} added. */
+    /** Returns {@code signature} with a result of {@link #hashValue} added. */
     static long addHash(long signature, int hash) {
         for (long remainder = signature; remainder != EMPTY; remainder >>>= HASH_BITS) {
             if ((remainder & HASH_MASK) == hash) {
@@ -56,11 +57,12 @@ final class Signatures {
         return signature == OVERFLOW;
     }
 
-    private static int hashValue(String value) {
-        return truncateHash(HashCommon.murmurHash3(value.hashCode()));
+    static int hashValue(String value) {
+        byte[] bytes = value.getBytes(StandardCharsets.UTF_8);
+        return hashValue(bytes, 0, bytes.length);
     }
 
-    static int truncateHash(int hash) {
-        return Math.max(1, hash & HASH_MASK);
+    static int hashValue(byte[] bytes, int start, int end) {
+        return Math.max(1, (int) PostingLists.hashKey(/* seed= */ 0, bytes, start, end) & HASH_MASK);
     }
 }

@@ -3,7 +3,6 @@ package io.callswitch.delivery.page;
 import io.callswitch.calls.json.EventJson;
 import io.callswitch.delivery.filter.EventMatcher;
 import io.callswitch.delivery.filter.FilterIndex;
-import io.callswitch.delivery.filter.FilterKeys;
 import io.callswitch.delivery.filter.IndexedField;
 import io.callswitch.delivery.filter.RoutingKeys;
 import io.callswitch.delivery.partition.Partition;
@@ -221,10 +220,13 @@ public final class EventPage {
 
     private long[] getSignatures(IndexedField field) {
         return signaturesByField.computeIfAbsent(field, _ -> {
+            if (field.isRoutingKey()) {
+                return Arrays.copyOfRange(
+                        routingSignatures.obtainSignatures(), firstIndex, firstIndex + getEventCount());
+            }
             int[] fieldIndex = createFieldIndex();
             long[] signatures = new long[getEventCount()];
-            Arrays.setAll(
-                    signatures, index -> field.computeSignature(FilterKeys.fromEvent(peekEvent(index, fieldIndex))));
+            Arrays.setAll(signatures, index -> field.computeSignature(peekEvent(index, fieldIndex)));
             return signatures;
         });
     }

@@ -72,7 +72,7 @@ class EventMatcherTest {
         Event.Builder correction = createEvent(createCall("c9", ""), 1, EventType.BILL_CORRECTED).toBuilder();
 
         FilterKeys keys = readKeys(correction.setSourceCallId("c3").build());
-        assertThat(matcher.isCandidate(IndexedField.LINEAGE.computeSignature(keys)))
+        assertThat(matcher.isCandidate(IndexedField.LINEAGE.computeSignature(encodeEvent(correction.build()))))
                 .isTrue();
         assertThat(matcher.matchesEvent(keys)).isTrue();
         assertThat(matcher.matchesEvent(
@@ -99,13 +99,13 @@ class EventMatcherTest {
         var matcher = new EventMatcher(filter.build());
 
         long candidateCount = IntStream.range(0, 7000)
-                .mapToObj(agent -> readKeys(createEvent(createCall("c1", "", "a" + agent), 2, EventType.LEG_HELD)))
+                .mapToObj(agent -> encodeEvent(createEvent(createCall("c1", "", "a" + agent), 2, EventType.LEG_HELD)))
                 .filter(event -> matcher.isCandidate(IndexedField.AGENT.computeSignature(event)))
                 .count();
 
         assertThat(candidateCount).isBetween(70L, 100L);
-        FilterKeys conference =
-                readKeys(createEvent(createCall("c1", "", "a1", "b2", "b3", "b4", "b5", "b6"), 2, EventType.LEG_HELD));
+        WireMessage conference = encodeEvent(
+                createEvent(createCall("c1", "", "a1", "b2", "b3", "b4", "b5", "b6"), 2, EventType.LEG_HELD));
         assertThat(matcher.isCandidate(IndexedField.AGENT.computeSignature(conference)))
                 .isTrue();
     }

@@ -90,7 +90,7 @@ class SnapshotAndStreamTest {
         var candidates = new ArrayList<EventMatcher>();
         index.visitCandidates(encoded, candidates::add);
         if (candidates.isEmpty()
-                || !matcher.isCandidate(matcher.getIndexedField().computeSignature(keys))) {
+                || !matcher.isCandidate(matcher.getIndexedField().computeSignature(encoded))) {
             return false;
         }
         matcher.followEvent(keys);
