@@ -21,6 +21,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntSupplier;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +32,11 @@ public final class ClusterAdmin {
     static final int MAX_TOKEN_COUNT = 10_000;
     private static final long MIN_POLL_INTERVAL_MICROS = 10_000;
     private static final long MAX_POLL_INTERVAL_MICROS = 200_000;
+
+    /** A node that is silent for this long knows that it may lack tokens. One that is only short of CPU time does not. */
+    private static final long MAX_STARVED_SILENCE_MICROS = 1_500_000;
+
+    private static final long NEW_TOKEN_TIMEOUT_MICROS = 5_000_000;
 
     private final Environment environment;
     private final ChangePrecondition precondition;
@@ -160,7 +166,7 @@ public final class ClusterAdmin {
     }
 
     public void addToken(TokenRecord token, Consumer<Result<Long>> callback) {
-        changeState(state -> computeTokenAddition(state, token), Completion.IMMEDIATE, callback);
+        changeState(state -> computeTokenAddition(state, token), Completion.NEW_TOKEN, callback);
     }
 
     public void revokeToken(String tokenId, Consumer<Result<Long>> callback) {
@@ -313,9 +319,11 @@ public final class ClusterAdmin {
 
     private @Nullable Result<Long> findResult(
             Operation operation, Map<String, NodeReport> reports, long elapsedMicros) {
-        // Waiting for the reachable nodes lets a client use a new token on any of them at once.
-        if (elapsedMicros < settings.reportTimeoutMicros()
-                && reports.values().stream().anyMatch(report -> report.getStateVersion() < operation.version)) {
+        // Waiting for the reachable nodes lets a client rely on the change on any of them at once.
+        if (operation.completion.equals(Completion.NEW_TOKEN)
+                ? elapsedMicros < NEW_TOKEN_TIMEOUT_MICROS && mayAnyNodeReject(operation.version, reports)
+                : elapsedMicros < settings.reportTimeoutMicros()
+                        && reports.values().stream().anyMatch(report -> report.getStateVersion() < operation.version)) {
             return null;
         }
         try {
@@ -331,8 +339,23 @@ public final class ClusterAdmin {
         }
     }
 
+    /** A starved node misses heartbeats and queries, but still answers 401 to a token that it has not applied. */
+    private boolean mayAnyNodeReject(long version, Map<String, NodeReport> reports) {
+        return Stream.concat(
+                        reports.keySet().stream(),
+                        collector
+                                .listReachableSince(scheduler.getMonotonicMicros() - MAX_STARVED_SILENCE_MICROS)
+                                .stream())
+                .anyMatch(nodeId -> reports.getOrDefault(nodeId, NodeReport.getDefaultInstance())
+                                .getStateVersion()
+                        < version);
+    }
+
     private interface Completion {
         Completion IMMEDIATE = _ -> null;
+
+        /** Like {@link #IMMEDIATE}, after a longer wait for late nodes. */
+        Completion NEW_TOKEN = _ -> null;
 
         /** Returns why the operation is unfinished, or null if it has finished. */
         @Nullable

@@ -6,6 +6,7 @@ import io.callswitch.controller.proto.NodeReport;
 import io.callswitch.replication.Replication;
 import io.callswitch.runtime.Environment;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -24,6 +25,7 @@ public final class ReportCollector {
     private final ControllerSettings settings;
     private final LongFunction<ControllerMessage.Builder> queryFactory;
     private final List<Consumer<Map<String, NodeReport>>> waitingCallbacks = new ArrayList<>();
+    private final Map<String, Long> reachableMicrosByNodeId = new HashMap<>();
     private @Nullable Query query;
     private Supplier<List<String>> additionalNodeIds = List::of;
 
@@ -61,7 +63,20 @@ public final class ReportCollector {
         }
     }
 
+    /** Returns the members that were reachable at any tick since {@code startMicros}. */
+    List<String> listReachableSince(long startMicros) {
+        return replica.getTopology().getMembersList().stream()
+                .map(Topologies::getId)
+                .filter(nodeId -> reachableMicrosByNodeId.getOrDefault(nodeId, Long.MIN_VALUE) >= startMicros)
+                .toList();
+    }
+
     public void onTick(long nowMicros) {
+        for (Member member : replica.getTopology().getMembersList()) {
+            if (replication.isReachable(Topologies.getId(member))) {
+                reachableMicrosByNodeId.put(Topologies.getId(member), nowMicros);
+            }
+        }
         Query current = query;
         if (current == null) {
             return;

@@ -135,6 +135,22 @@ class StaleNodeTest {
         assertThat(tokens.authenticate("new")).isNotNull();
     }
 
+    @Test
+    void creationOfATokenWaitsForANodeThatHasJustBecomeUnreachable() {
+        cluster.getMachine(6).pause();
+        cluster.simulation.runFor(1_200_000);
+        List<Boolean> knownAtCompletion = new ArrayList<>();
+        cluster.getAdmin(4)
+                .addToken(
+                        createToken("new"),
+                        _ -> knownAtCompletion.add(getTokens(6).authenticate("new") != null));
+        cluster.simulation.runFor(500_000);
+        cluster.getMachine(6).resume();
+        cluster.simulation.runUntil(() -> !knownAtCompletion.isEmpty(), 20_000_000);
+
+        assertThat(knownAtCompletion).containsExactly(true);
+    }
+
     private TokenRegistry getTokens(int number) {
         return cluster.controllers.get(number).getTokens();
     }
