@@ -110,6 +110,29 @@ class RelayTest extends RelayFixture {
     }
 
     @Test
+    void noLearnerStaysBehindALateRelayAfterManySwaps() {
+        // Short pauses use up the swaps by score, and give every learner a high one.
+        for (String nodeId : LEARNERS) {
+            scenario.getMachine(nodeId).pause();
+            proposeEntries(25);
+            scenario.getMachine(nodeId).resume();
+        }
+        // The delay grows slowly enough for these learners to stay reachable.
+        List<String> lateIds = List.of("d", "f", "h", "j", "l");
+        for (int delayMicros = 100_000; delayMicros <= 600_000; delayMicros += 100_000) {
+            LinkConditions slow = LinkConditions.createDefault().withDelay(delayMicros, delayMicros);
+            Stream.concat(Stream.of("b", "c"), LEARNERS.stream())
+                    .forEach(relayId ->
+                            lateIds.forEach(nodeId -> scenario.network.setConditions(relayId, nodeId, slow)));
+            proposeEntries(15);
+        }
+
+        long lastIndex = proposeEntries(100);
+
+        assertThat(getAppliedIndexes(List.of("e", "g", "i", "k", "m"))).allMatch(index -> index >= lastIndex - 2);
+    }
+
+    @Test
     void relayBecomesIdleAfterItsLearnerIsRemoved() {
         // The relays never learn that their last entries arrived, or that the learners have left.
         scenario.dropMessages((_, message) -> message.parseBody().hasRelayCancel());

@@ -67,6 +67,11 @@ final class MemberDelay {
                         || relay.lagChecks > MAX_REPLACED_LAG_CHECKS);
     }
 
+    /** Returns whether the learners of {@code relay} would gain over 0.2 s from this member. */
+    boolean isFarAhead(MemberDelay relay) {
+        return lagChecks + MAX_REPLACEMENT_LAG_CHECKS < relay.lagChecks;
+    }
+
     /** The comparison is relative, so no member is slow when all are overloaded. */
     boolean isSlowerThan(double otherScore) {
         return score > SLOW_SCORE + 2 * otherScore;

@@ -29,7 +29,11 @@ final class RelayTree implements Relaying.Router {
 
     private static final long SWAP_INTERVAL_MICROS = 2_000_000;
 
+    /** The relays that are behind are replaced in any case, but more slowly than a slow sender above them is detected. */
+    private static final long LATE_SWAP_INTERVAL_MICROS = 200_000;
+
     private final GroupContext group;
+    private final TokenBucket lateSwaps = new TokenBucket(MAX_SWAP_BURST, LATE_SWAP_INTERVAL_MICROS);
     private final TokenBucket swaps = new TokenBucket(MAX_SWAP_BURST, SWAP_INTERVAL_MICROS);
     private final LongSupplier replicatedIndex;
     private final FanOutLimit fanOut;
@@ -125,7 +129,7 @@ final class RelayTree implements Relaying.Router {
     private void checkRelays() {
         checkTimer = null;
         boolean behind = monitor.checkMembers(voters, routes);
-        if (updateSlowVoters() || replaceSlowRelay()) {
+        if (updateSlowVoters() || replaceSlowRelay() || replaceLateRelay()) {
             assignRelays().forEach(this::sendPlan);
         }
         if (behind && relaying) {
@@ -165,13 +169,38 @@ final class RelayTree implements Relaying.Router {
                 if (leaf != null
                         && route.getDelay().isSlowerThan(leaf.getDelay().getScore())
                         && swaps.tryAcquire(group.getNode().scheduler.getMonotonicMicros())) {
-                    group.getNode().incrementCounter(Counter.RELAY_TIMEOUTS);
-                    Collections.swap(routes, routes.indexOf(route), routes.indexOf(leaf));
+                    swapRoutes(route, leaf);
                     return true;
                 }
             }
         }
         return false;
+    }
+
+    /**
+     * Swaps the first relay that is far behind a leaf of its site with that leaf, whatever their scores are. Scores cannot find it when many
+     * members are slow, and no learner can pass its relay. The routes are ordered by depth, so the leaf gets a source that is not late.
+     */
+    private boolean replaceLateRelay() {
+        for (LearnerRoute route : routes) {
+            LearnerRoute leaf = routes.stream()
+                    .filter(candidate -> candidate.getDelay().isFarAhead(route.getDelay())
+                            && isRelay(route.getDelay())
+                            && canReplace(candidate, route))
+                    .min(Comparator.comparingDouble(
+                            candidate -> candidate.getDelay().getScore()))
+                    .orElse(null);
+            if (leaf != null && lateSwaps.tryAcquire(group.getNode().scheduler.getMonotonicMicros())) {
+                swapRoutes(route, leaf);
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private void swapRoutes(LearnerRoute relay, LearnerRoute leaf) {
+        group.getNode().incrementCounter(Counter.RELAY_TIMEOUTS);
+        Collections.swap(routes, routes.indexOf(relay), routes.indexOf(leaf));
     }
 
     private boolean canReplace(LearnerRoute candidate, LearnerRoute relay) {
