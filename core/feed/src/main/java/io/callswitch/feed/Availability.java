@@ -18,6 +18,7 @@ final class Availability {
     private final long leaderlessTimeoutMicros;
     private final FeedListener listener;
     private long caughtUpMicros = Long.MIN_VALUE;
+    private long lastBacklogIndex;
     private boolean overloaded;
     private boolean available;
 
@@ -42,12 +43,21 @@ final class Availability {
         return false;
     }
 
-    void update(boolean logCaughtUp, boolean storeComplete) {
+    /**
+     * A late replica has not caught up with a new leader, although it is no later than it was with the previous one. So one that serves
+     * continues while it applies entries without a gap of its timeout. The health monitor moves its streams if it stays late.
+     *
+     * @param backlogIndex the applied index while the log is only behind its leader, and otherwise 0
+     */
+    void update(boolean logCaughtUp, long backlogIndex, boolean acceptsEntries, boolean storeComplete) {
         long nowMicros = environment.scheduler().getMonotonicMicros();
-        if (logCaughtUp) {
+        long timeoutMicros = overloaded && available ? OVERLOAD_TIMEOUT_MICROS : leaderlessTimeoutMicros;
+        boolean following =
+                available && backlogIndex > lastBacklogIndex && nowMicros - leaderlessTimeoutMicros <= caughtUpMicros;
+        lastBacklogIndex = backlogIndex;
+        if (acceptsEntries && (logCaughtUp || following)) {
             caughtUpMicros = nowMicros;
         }
-        long timeoutMicros = overloaded && available ? OVERLOAD_TIMEOUT_MICROS : leaderlessTimeoutMicros;
         if (!storeComplete) {
             becomeUnavailable("its store misses events");
         } else if (nowMicros - timeoutMicros > caughtUpMicros) {

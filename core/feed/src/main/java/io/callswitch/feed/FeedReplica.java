@@ -351,9 +351,9 @@ public final class FeedReplica implements Feed {
             space.onTick(log, !isAvailable());
             resetAvailabilityIfIsolated();
             availability.update(
-                    (log.isCaughtUp() || (store.hasBackfilled() && log.hasAppliedBacklog()))
-                            && !getOffsets().needsBase(log.getTerm())
-                            && machine.canAcceptEntries(),
+                    log.isCaughtUp() || (store.hasBackfilled() && log.hasAppliedBacklog()),
+                    log.isApplyingBacklog() ? log.getAppliedIndex() : 0,
+                    !getOffsets().needsBase(log.getTerm()) && machine.canAcceptEntries(),
                     store.isComplete() && (!store.lacksOldestEvents() || store.isBackfilling()));
             machine.onProposalsResumed();
             copier.copyMissingEvents();

@@ -81,6 +81,9 @@ public interface ReplicatedLog {
     /** Like {@link #isCaughtUp}, but also true for a learner that awaits its promotion. */
     boolean hasAppliedBacklog();
 
+    /** Returns whether {@link #isCaughtUp} is false only because this replica lacks entries of its leader. */
+    boolean isApplyingBacklog();
+
     /** Returns whether the latest members have this replica, with its present disk, as a voter. */
     boolean isVoter();
 

@@ -428,6 +428,14 @@ final class Replica implements ReplicatedLog {
     }
 
     @Override
+    public boolean isApplyingBacklog() {
+        return !node.health.isDiskStalled()
+                && group.isDesiredMember()
+                && role instanceof Follower follower
+                && !follower.hasAppliedBacklog();
+    }
+
+    @Override
     public boolean hasAppliedBacklog() {
         return isCaughtUp()
                 || (!node.health.isDiskStalled() && role instanceof Follower follower && follower.hasAppliedBacklog());
