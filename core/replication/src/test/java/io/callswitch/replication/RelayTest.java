@@ -111,25 +111,31 @@ class RelayTest extends RelayFixture {
 
     @Test
     void noLearnerStaysBehindALateRelayAfterManySwaps() {
-        // Short pauses use up the swaps by score, and give every learner a high one.
-        for (String nodeId : LEARNERS) {
-            scenario.getMachine(nodeId).pause();
-            proposeEntries(25);
-            scenario.getMachine(nodeId).resume();
-        }
-        // The delay grows slowly enough for these learners to stay reachable.
-        List<String> lateIds = List.of("d", "f", "h", "j", "l");
-        for (int delayMicros = 100_000; delayMicros <= 600_000; delayMicros += 100_000) {
-            LinkConditions slow = LinkConditions.createDefault().withDelay(delayMicros, delayMicros);
-            Stream.concat(Stream.of("b", "c"), LEARNERS.stream())
-                    .forEach(relayId ->
-                            lateIds.forEach(nodeId -> scenario.network.setConditions(relayId, nodeId, slow)));
-            proposeEntries(15);
-        }
+        Map<String, Integer> sentCounts = countSentEntries();
+        for (int round = 0; round < 20; round++) {
+            proposeEntries(20);
+            sentCounts.clear();
+            proposeEntries(5);
+            List<String> relayIds = LEARNERS.stream()
+                    .filter(nodeId -> sentCounts.getOrDefault(nodeId, 0) > 0)
+                    .limit(1)
+                    .toList();
+            assertThat(relayIds).isNotEmpty();
+            // The delay grows slowly enough for the relays to stay reachable.
+            for (int delayMicros = 100_000; delayMicros <= 500_000; delayMicros += 100_000) {
+                delayEntriesTo(relayIds, delayMicros);
+                proposeEntries(10);
+            }
 
-        long lastIndex = proposeEntries(100);
+            long lastIndex = proposeEntries(30);
 
-        assertThat(getAppliedIndexes(List.of("e", "g", "i", "k", "m"))).allMatch(index -> index >= lastIndex - 2);
+            assertThat(getAppliedIndexes(LEARNERS.stream()
+                            .filter(nodeId -> !relayIds.contains(nodeId))
+                            .toList()))
+                    .as("round %d", round)
+                    .allMatch(index -> index >= lastIndex - 2);
+            delayEntriesTo(relayIds, 100);
+        }
     }
 
     @Test
@@ -156,6 +162,13 @@ class RelayTest extends RelayFixture {
 
         assertLearnersApplied(proposeEntries(1));
         assertThat(scenario.getCount("appends_relayed")).isEqualTo(relayedCount);
+    }
+
+    private void delayEntriesTo(List<String> receiverIds, long delayMicros) {
+        LinkConditions conditions = LinkConditions.createDefault().withDelay(delayMicros, delayMicros);
+        Stream.concat(Stream.of("b", "c"), LEARNERS.stream())
+                .forEach(senderId -> receiverIds.forEach(
+                        receiverId -> scenario.network.setConditions(senderId, receiverId, conditions)));
     }
 
     /** Waits until the earlier entries are sent, and returns the number that each node sends from then on. */
