@@ -95,7 +95,7 @@ A profile of the takeover is flat: the new owners' constructors have 6% of the c
 
 The stall of 1,483 ms in an isolation did not recur, before or after admission gave new owners a credit. Nor did the 3.0 s and 2.9 s of `site-loss`, so their causes are not proven.
 
-### What is still missed
+### What was still missed
 
 | Miss | Evidence |
 | --- | --- |
@@ -104,3 +104,47 @@ The stall of 1,483 ms in an isolation did not recur, before or after admission g
 | The p99 while central flaps: 459, and 324 in a traced run | The east had flapped just before. Its 15 s ended during central's fault, so 39 shards returned to it from 5.8 s on. With only the 70 ms link left, those handoffs delayed their actions by 0.7-1.1 s. The run with 248 was traced only in its cuts. Holding back returns while a group's third voter is unreachable or flapping was not tried. |
 
 **Not changed.** Shards are placed in disjoint sets of three nodes, so a failed node's load goes to two others, in a cluster of any size. Wider sets would spread it, but add peers to every round.
+
+## A third trace
+
+All runs had 32 quiet cores, the ahead-of-time cache and 0 violations.
+
+### No return while a voter is unstable
+
+The rule for a flapping site protected only that site's own leaderships. It now holds every return in a group that has an unstable distant voter: one that flaps, or is in the first 60 s of an outage.
+In the sequence that had failed, the east's flapping and then central's, no shard moved during central's cuts. Its p99 was 258 ms, against 324 and 459 before. No other change was in that run.
+
+| Option | Result |
+| --- | --- |
+| Hold returns only while the voter is unreachable | Not built. The returns would start between two cuts, and the next cut would meet them. |
+| Hold them for the whole outage | Rejected: after a restart or a drain during an outage of days, one site would own every shard. |
+| **While it flaps, and for 60 s of an outage** | Chosen. Its cost: after two sites have flapped in turn, the third owns all shards for 15 s. A return that is due in a longer outage still delays its shard's actions by up to 1.1 s. |
+
+### Where a kill's time goes
+
+No timer runs: a closed connection marks its peer as unreachable at once. These are the medians over the 64 shards, in ms after the signal, in four runs.
+
+| Stage | Ends after | What it waits for |
+| --- | --- | --- |
+| The survivors see the closed sockets | 28-40 | The kernel, which ends the process |
+| Pre-votes leave | 42-49 | The core thread |
+| Leaders are elected | 77-80 | Two round trips and two syncs |
+| Their first entries are committed | 113-124 | A round trip and a sync |
+| The first actions are committed | 147-157 | Routing, and one round |
+| The worst action is delivered | 188-205 | It was scheduled about 20 ms before the kill, and transfers take further commits |
+
+At a commit of 3 ms, the stages after the sockets' close would need about 25 ms. Samples of a survivor's core thread in those 130 ms were flat: 20-30% in its poller, 6% or less in linking, and no other method over 5%.
+
+**Wrong guess: that a warm-up with failovers would shorten it.** The warm-up was given three nodes with 96 shards, which crashed in turn under commands. One run each:
+
+| Failovers in | A switch node's kill | Its isolation | The feed leader's pause | Two crashes of all nodes, s |
+| --- | --- | --- | --- | --- |
+| Neither | 188; 196 in an earlier run | 420 | 573 | 5.5, 5.0 |
+| The cache's training, 6 | 191 | 436 | 545 | 5.2, 5.3 |
+| That, and each node's warm-up, 3 | 205 | 410 | 528 | 5.3, 5.8 |
+
+Only the isolation's takeover was faster, with 40 ms from the pre-votes to the first commits instead of 63-66. That did not pay for two more nodes' memory and seconds more of every start, so it was dropped.
+The same stages take 105 ms after a kill, with or without that warm-up. So cold code explains at most a part. The kernel's release of the dead process's memory is a suspect, but was not isolated.
+
+The feed leader's pause has the least margin. The feed has a leader after 314 ms and the SDK leaves after 366. Its 100 streams are open after about 480, and catching up takes the rest.
+A shorter probe would gain up to 50 ms, but would move streams in pauses that the servers tolerate, so it was not tried.
