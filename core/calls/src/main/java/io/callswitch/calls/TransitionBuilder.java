@@ -29,6 +29,7 @@ public final class TransitionBuilder {
     private int eventCount;
     private String signalingLegId = "";
     private long signalMicros;
+    private boolean appliesHangup;
     private CommandResult.@Nullable Builder result;
 
     public TransitionBuilder(CallContext context) {
@@ -52,11 +53,14 @@ public final class TransitionBuilder {
     }
 
     boolean hasPendingHangup(WireLeg leg, long timeMicros) {
-        return !leg.hasId(signalingLegId) && context.hasPendingHangup(leg, timeMicros);
+        return leg.hasId(signalingLegId)
+                ? appliesHangup && signalMicros < timeMicros
+                : context.hasPendingHangup(leg, timeMicros);
     }
 
     /** Names the leg whose next signal the action applies, and which therefore lacks none before {@code timeMicros}. */
-    public void setSignalingLeg(String legId, long timeMicros) {
+    public void setSignalingLeg(String legId, long timeMicros, boolean hangup) {
+        appliesHangup = hangup;
         signalingLegId = legId;
         signalMicros = timeMicros;
     }
@@ -117,7 +121,7 @@ public final class TransitionBuilder {
 
     /** Asks the owner to delay the action while {@code leg} may have a signal before {@code timeMicros}. */
     public void requireSignals(WireLeg leg, long timeMicros) {
-        if (context.mayLackSignals(leg, timeMicros)) {
+        if (!(leg.hasId(signalingLegId) && timeMicros <= signalMicros) && context.mayLackSignals(leg, timeMicros)) {
             unconfirmedLegs.add(leg);
         }
     }

@@ -156,6 +156,21 @@ class BillCorrectionsTest extends CallFixture {
     }
 
     @Test
+    void endsLegAtItsHangupBetweenOverdueRingTimeoutAndLaterJoin() {
+        String caller = createLeg("'incoming','to':'800','ring_timeout_ms':3000");
+        String agent = answerLeg(createAgent("a"));
+        cutOff(caller);
+        cutOff(agent);
+        addSignal(agent, Signal.Type.HANGUP, 5);
+        advanceTo(9);
+        joinCalls(agent, "'bridge'", caller);
+        advanceTo(20);
+        sendCommand(agent, "'hangup'");
+
+        assertThat(correctBills()).containsEntry(agent, "hangup phone 5000");
+    }
+
+    @Test
     void billsLegDialedAfterOverdueDeadlineWithoutEstimate() {
         String caller = answerLeg(createLeg("'incoming','to':'800','max_duration_ms':2500"));
         cutOff(caller);

@@ -55,7 +55,7 @@ public final class Signals {
         CallEditor editor = transition.editCall(call);
         long occurredAtMicros = resolveOccurredAt(leg, signal, context.getNowMicros());
         long timeMicros = CallEngine.resolveSignalMicros(leg, signal, context);
-        transition.setSignalingLeg(signal.getLegId(), timeMicros);
+        transition.setSignalingLeg(signal.getLegId(), timeMicros, signal.getType() == Signal.Type.HANGUP);
         // If the call's end precedes the timeout but waits for an unreachable trunk, a key must not count either.
         boolean afterTimeout = leg.hasGather()
                 && Digits.isAfterTimeout(leg, Math.min(timeMicros, context.getNowMicros()))
@@ -134,7 +134,7 @@ public final class Signals {
             return false;
         }
         var dryRun = new TransitionBuilder(context);
-        dryRun.setSignalingLeg(legId, timeMicros);
+        dryRun.setSignalingLeg(legId, timeMicros, /* hangup= */ false);
         requireEarlierSignals(dryRun, call, legId, timeMicros);
         expireEarlierTimers(dryRun.editCall(call), legId, timeMicros, context);
         return dryRun.build().unconfirmedLegs().isEmpty();
