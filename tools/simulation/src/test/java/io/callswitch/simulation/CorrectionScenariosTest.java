@@ -14,6 +14,7 @@ import io.callswitch.protocol.proto.Signal;
 import io.callswitch.protocol.proto.TrunkMessage;
 import io.callswitch.simulation.cluster.SimulatedNode;
 import io.callswitch.testkit.MessageInterceptor;
+import io.callswitch.testkit.SimulatedMachine;
 import java.util.ArrayList;
 import java.util.List;
 import org.assertj.core.groups.Tuple;
@@ -105,6 +106,28 @@ class CorrectionScenariosTest {
         assertThat(scenario.getEvents(EventType.LEG_HANGUP))
                 .extracting(event -> event.getBill().getEstimated())
                 .containsExactly(false, false);
+    }
+
+    @Test
+    void sendsTrunkNoTimeOfRestartedNodesWrongClock() {
+        List<Long> errorsMicros = new ArrayList<>();
+        scenario.simulation.getNetwork().addInterceptor(envelope -> {
+            if (envelope.message() instanceof TrunkMessage message) {
+                long wallMicros = SimulatedMachine.WALL_ORIGIN_MICROS + scenario.simulation.getNowMicros();
+                message.getProgressRequestsList()
+                        .forEach(request -> errorsMicros.add(Math.abs(request.getTimeMicros() - wallMicros)));
+            }
+            return true;
+        });
+
+        for (SimulatedNode node : scenario.cluster.getNodes().subList(0, 2)) {
+            node.getMachine().crash();
+            node.getMachine().jumpWallClock(-30 * SECOND_MICROS);
+            node.startIfStopped();
+        }
+        runSeconds(3);
+
+        assertThat(errorsMicros).isNotEmpty().allMatch(micros -> micros < SECOND_MICROS);
     }
 
     @Test

@@ -22,7 +22,11 @@ final class ProgressReports {
     /** A repeated report counts from the time in its request, so it is void after a greater step of the cluster's clock. */
     private static final long MAX_CLOCK_STEP_MICROS = 100_000;
 
+    /** By this time after its start, a node has heard the clocks of the nodes that it can reach. */
+    private static final long CLOCK_SAMPLING_MICROS = 500_000;
+
     private final String nodeId;
+    private final long startedAtMicros;
     private final Scheduler scheduler;
     private final LeaderView replication;
     private final PeerFormats formats;
@@ -40,6 +44,7 @@ final class ProgressReports {
             TrunkEndpoint.Owners owners) {
         this.nodeId = environment.nodeId();
         this.scheduler = environment.scheduler();
+        this.startedAtMicros = scheduler.getMonotonicMicros();
         this.replication = replication;
         this.formats = environment.network().getFormats();
         this.links = links;
@@ -61,8 +66,11 @@ final class ProgressReports {
         }
     }
 
+    /** The trunk dates its signals by the time in a request, so a new process waits until others can outvote its clock. */
     void pollInstance(Instance instance) {
-        requestProgress(instance, ProgressRequest.newBuilder(), /* repeated= */ true);
+        if (scheduler.getMonotonicMicros() - startedAtMicros >= CLOCK_SAMPLING_MICROS) {
+            requestProgress(instance, ProgressRequest.newBuilder(), /* repeated= */ true);
+        }
     }
 
     void requestProgress(Instance instance, ProgressRequest.Builder request, boolean repeated) {
