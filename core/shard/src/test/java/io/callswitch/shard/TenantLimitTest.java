@@ -7,32 +7,27 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 
 import io.callswitch.protocol.ClusterSetting;
 import io.callswitch.protocol.ErrorCode;
-import io.callswitch.protocol.Tenants;
 import io.callswitch.protocol.Trunks;
 import io.callswitch.protocol.proto.Attribute;
 import io.callswitch.protocol.proto.Command;
 import io.callswitch.protocol.proto.CommandResult;
+import io.callswitch.protocol.proto.Fallback;
 import io.callswitch.protocol.proto.Signal;
 import io.callswitch.protocol.proto.TenantRecord;
 import io.callswitch.shard.routing.ShardRequest;
 import io.callswitch.testkit.LinkConditions;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The limits of the tenant {@code acme}, and its share of an overloaded cluster. The allocator is at first on switch-0. */
-class TenantLimitTest {
-    private static final String ACME = "acme/dialer";
-    private static final String OTHER = "other/crm";
-
-    private final TestCluster cluster = RequestFlow.createWarmCluster(AdmissionTest.TARGET_DELAY_MICROS);
-
+/** The limits of the tenant {@code acme}. The allocator is at first on switch-0. */
+class TenantLimitTest extends TenantFixture {
     @ParameterizedTest
     @ValueSource(ints = {0, 1, 3, 20})
     void admitsExactlyMaxCallsAndAnotherAfterHangup(int maxCalls) {
@@ -84,12 +79,8 @@ class TenantLimitTest {
         String parkedLegId = "";
         List<ErrorCode> errors = new ArrayList<>();
         for (int count = 0; count < 3; count++) {
-            Command.Builder dial =
-                    cluster.createCommand(Command.Type.DIAL).setTo("200").setTrunk(Trunks.MANUAL);
-            CommandResult dialed = cluster.sendCommandAs(ACME, callId, dial).awaitValue();
-            answerLeg(dialed);
-            Response<CommandResult> split = cluster.sendCommandAs(
-                    ACME, callId, cluster.createCommand(Command.Type.PARK).setLegId(dialed.getLegId()));
+            CommandResult dialed = dialAndAnswer(callId);
+            Response<CommandResult> split = parkLeg(dialed);
             errors.add(split.awaitError());
             if (errors.getLast() == null) {
                 parkedCallId = split.awaitValue().getSuccessors(0);
@@ -98,11 +89,77 @@ class TenantLimitTest {
             }
         }
 
-        assertThat(errors).containsExactly(null, null, ErrorCode.OVERLOADED);
+        assertThat(errors).containsExactly(null, ErrorCode.OVERLOADED, ErrorCode.OVERLOADED);
         Command.Builder transfer = cluster.createCommand(Command.Type.BLIND_TRANSFER)
                 .setLegId(parkedLegId)
                 .setQueue("sales");
         cluster.sendCommandAs(ACME, parkedCallId, transfer).awaitValue();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"20, 22", "40, 40"})
+    void keepsMaxCallsWhenAllCallsSplitAtOnce(int maxCalls, int expectedCallCount) {
+        setLimits(TenantRecord.newBuilder().setMaxCalls(maxCalls));
+        List<CommandResult> dialedLegs = Stream.generate(() -> {
+                    CommandResult call = createCall(cluster.createOriginate()).awaitValue();
+                    answerLeg(call);
+                    return dialAndAnswer(call.getCallId());
+                })
+                .limit(20)
+                .toList();
+
+        List<Response<CommandResult>> splits =
+                dialedLegs.stream().map(this::parkLeg).toList();
+        cluster.runFor(SECOND / 2);
+
+        assertThat(countLiveCalls()).isEqualTo(expectedCallCount);
+        assertThat(splits).allMatch(Response::isDone);
+        assertThat(splits)
+                .filteredOn(split -> split.awaitError() == ErrorCode.OVERLOADED)
+                .hasSize(40 - expectedCallCount);
+    }
+
+    @Test
+    void splitsCallAtMaxCallsWhileTheAllocatorIsPaused() {
+        setLimits(TenantRecord.newBuilder().setMaxCalls(1));
+        CommandResult call = createCall(createOriginateIn(1)).awaitValue();
+        answerLeg(call);
+        CommandResult dialed = dialAndAnswer(call.getCallId());
+        cluster.getMachine("switch-0").pause();
+
+        parkLeg(dialed).awaitValue();
+    }
+
+    @Test
+    void keepsMaxEventBytesWhenFallbacksCauseMostEvents() {
+        Fallback.Builder fallback = Fallback.newBuilder().setAfterMs(1);
+        for (int index = 0; index < 8; index++) {
+            fallback.addCommands(Command.newBuilder()
+                    .setType(Command.Type.ENQUEUE)
+                    .setIsFallback(true)
+                    .setQueue("queue-" + index)
+                    .build()
+                    .toByteString());
+        }
+
+        assertMaxEventBytesHold(
+                /* callCount= */ 60,
+                /* contextBytes= */ 4000,
+                _ -> cluster.createCommand(Command.Type.SET_FALLBACK).setFallback(fallback));
+
+        assertThat(cluster.getCounter("shard_fallbacks")).isGreaterThan(10);
+    }
+
+    @Test
+    void keepsMaxEventBytesWhenEventsAreFarLargerThanTheirCommands() {
+        assertMaxEventBytesHold(
+                /* callCount= */ 6,
+                /* contextBytes= */ 20_000,
+                call -> cluster.createCommand(Command.Type.BLIND_TRANSFER)
+                        .setQueue("sales")
+                        .setLegId(call.getLegId())
+                        .setFollowSuccessors(true)
+                        .setFollowedLegId(call.getLegId()));
     }
 
     @Test
@@ -272,121 +329,28 @@ class TenantLimitTest {
         createCall(cluster.createOriginate()).awaitValue();
     }
 
-    @Test
-    void sharesOverloadBetweenTenantsHoweverManyApplicationsTheyHave() {
+    /** Sends each call one command a second. */
+    private void assertMaxEventBytesHold(
+            int callCount, int contextBytes, Function<CommandResult, Command.Builder> createCommand) {
         setLimits(TenantRecord.newBuilder());
-        TestCluster.SWITCH_IDS.forEach(
-                id -> cluster.getNode(id).setSetting(ClusterSetting.MAX_NEW_CALLS_PER_SECOND, 1000));
-        RequestFlow other = createCalls(OTHER, 300);
-        List<RequestFlow> floods = IntStream.range(0, 10)
-                .mapToObj(index -> createCalls(ACME + index, 400))
-                .toList();
+        Attribute note = Attribute.newBuilder()
+                .setKey("note")
+                .setValueJson('"' + "x".repeat(contextBytes) + '"')
+                .build();
+        RequestFlow[] flows = Stream.generate(
+                        () -> createCall(cluster.createOriginate().addAttributes(note)))
+                .limit(callCount)
+                .map(Response::awaitValue)
+                .peek(this::answerLeg)
+                .map(call -> new RequestFlow(cluster, ACME, call.getCallId(), 1, () -> createCommand.apply(call)))
+                .toArray(RequestFlow[]::new);
+        setLimits(TenantRecord.newBuilder().setMaxEventBytesPerSecond(20_000));
+        runFlows(15, flows);
+        long startBytes = countEventBytes();
 
-        runFlows(4, Stream.concat(Stream.of(other), floods.stream()).toArray(RequestFlow[]::new));
+        runFlows(60, flows);
 
-        assertThat(other.refusals).isEmpty();
-        assertThat(floods).allSatisfy(flood -> assertThat(flood.results).hasSizeBetween(200, 400));
-    }
-
-    @Test
-    void keepsTheBaselineOfLargeTenantWhileCommitsAreLate() {
-        setLimits(TenantRecord.newBuilder());
-        runFlows(20, createCalls(OTHER, 600));
-        cluster.network.setConditions(LinkConditions.createDefault().withDelay(30_000, 30_000));
-        RequestFlow other = createCalls(OTHER, 600);
-        RequestFlow flood = createCalls(ACME, 4000);
-
-        runFlows(3, other, flood);
-
-        assertThat(flood.refusals).hasSizeGreaterThan(9000);
-        assertThat(other.refusals).isEmpty();
-        assertThat(other.latencyMicros.getMax()).isLessThan(200_000);
-    }
-
-    @Test
-    void admitsBurstOfSmallTenantDuringSurgeOfAnother() {
-        setLimits(TenantRecord.newBuilder());
-        TestCluster.SWITCH_IDS.forEach(id -> cluster.getMachine(id).setSaturated(true));
-        RequestFlow flood = createCalls(ACME, 1000);
-        runFlows(2, createCalls(ACME, 100), createCalls(OTHER, 10));
-        cluster.network.setConditions(LinkConditions.createDefault().withDelay(30_000, 30_000));
-        runFlows(0.6, flood);
-
-        RequestFlow burst = createCalls(OTHER, 2000);
-        burst.sendRequests();
-        runFlows(1, flood);
-
-        assertThat(flood.refusals).isNotEmpty();
-        assertThat(burst.results).hasSize(20);
-    }
-
-    @Test
-    void keepsTheFloorOfTenantWhoseQueueFillsDuringSurgeOfAnother() {
-        setLimits(TenantRecord.newBuilder());
-        runFlows(20, createCalls(OTHER, 500));
-        TestCluster.SWITCH_IDS.forEach(id -> cluster.getMachine(id).setSaturated(true));
-        cluster.network.setConditions(LinkConditions.createDefault().withDelay(6000, 6000));
-        RequestFlow flood = createCalls(ACME, 4000);
-        runFlows(1, flood, createCalls(OTHER, 500));
-        runFlows(0.02, flood, createCalls(OTHER, 25_000));
-        runFlows(1, flood, createCalls(OTHER, 500));
-
-        RequestFlow other = createCalls(OTHER, 500);
-        runFlows(2, flood, other);
-
-        assertThat(flood.refusals).hasSizeGreaterThan(10_000);
-        assertThat(other.refusals).isEmpty();
-        assertThat(other.results).hasSizeGreaterThan(950);
-    }
-
-    @Test
-    void refusesSurgeWithinQuarterOfSecondOnMachinesWithNoIdleCpu() {
-        setLimits(TenantRecord.newBuilder());
-        runFlows(20, createCalls(OTHER, 500));
-        TestCluster.SWITCH_IDS.forEach(id -> {
-            cluster.getMachine(id).setSaturated(true);
-            cluster.getMachine(id).setLacksCpus(true);
-        });
-        cluster.network.setConditions(LinkConditions.createDefault().withDelay(12_000, 12_000));
-        RequestFlow other = createCalls(OTHER, 500);
-        runFlows(0.3, other);
-        RequestFlow flood = createCalls(ACME, 20_000);
-
-        runFlows(0.25, flood, other);
-        assertThat(flood.refusals).hasSizeGreaterThan(2500);
-
-        runFlows(1, flood, other);
-        assertThat(other.refusals).isEmpty();
-    }
-
-    @Test
-    void keepsTheFloorOfTenantWhoseQueueFillsJustBeforeSurgeOfAnother() {
-        setLimits(TenantRecord.newBuilder());
-        runFlows(20, createCalls(OTHER, 500));
-        TestCluster.SWITCH_IDS.forEach(id -> cluster.getMachine(id).setSaturated(true));
-        cluster.network.setConditions(LinkConditions.createDefault().withDelay(12_000, 12_000));
-        runFlows(0.3, createCalls(OTHER, 500));
-        RequestFlow burst = createCalls(OTHER, 25_000);
-        runFlows(0.02, burst);
-        RequestFlow flood = createCalls(ACME, 20_000);
-        RequestFlow other = createCalls(OTHER, 500);
-
-        runFlows(2, flood, other);
-
-        assertThat(flood.refusals).hasSizeGreaterThan(30_000);
-        assertThat(other.refusals).isEmpty();
-    }
-
-    private void setLimits(TenantRecord.Builder limits) {
-        Map<String, TenantRecord> tenants = new TreeMap<>(Map.of(
-                Tenants.DEFAULT,
-                TenantRecord.getDefaultInstance(),
-                "other",
-                TenantRecord.newBuilder().setId("other").build(),
-                "acme",
-                limits.setId("acme").build()));
-        TestCluster.NODE_IDS.forEach(id -> cluster.getNode(id).setTenants(tenants));
-        cluster.runFor(SECOND / 2);
+        assertThat(countEventBytes() - startBytes).isCloseTo(60L * 20_000, withinPercentage(10));
     }
 
     private Response<CommandResult> createCall(Command.Builder creation) {
@@ -398,6 +362,21 @@ class TenantLimitTest {
                 .requests
                 .sendSignal(ACME, TestCluster.createSignal(result, 1, Signal.Type.ANSWER), _ -> {});
         cluster.runFor(SECOND / 2);
+    }
+
+    private CommandResult dialAndAnswer(String callId) {
+        Command.Builder dial =
+                cluster.createCommand(Command.Type.DIAL).setTo("200").setTrunk(Trunks.MANUAL);
+        CommandResult dialed = cluster.sendCommandAs(ACME, callId, dial).awaitValue();
+        answerLeg(dialed);
+        return dialed;
+    }
+
+    private Response<CommandResult> parkLeg(CommandResult dialed) {
+        return cluster.sendCommandAs(
+                ACME,
+                dialed.getCallId(),
+                cluster.createCommand(Command.Type.PARK).setLegId(dialed.getLegId()));
     }
 
     private void hangUp(CommandResult call) {
@@ -413,10 +392,6 @@ class TenantLimitTest {
                         == shard)
                 .findFirst()
                 .orElseThrow();
-    }
-
-    private RequestFlow createCalls(String application, int rate) {
-        return new RequestFlow(cluster, application, "", rate, cluster::createOriginate);
     }
 
     /** Only {@code acme} may have calls. */

@@ -158,6 +158,7 @@ final class CallTimers {
         }
         boolean fired = proposer.proposeEvents(transition);
         if (fired) {
+            proposer.chargeEventBytes(call, transition, /* chargedBytes= */ 0);
             node.incrementCounter(Name.TIMER_EXPIRIES);
         }
         return fired;

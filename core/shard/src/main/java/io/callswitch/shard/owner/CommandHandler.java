@@ -121,7 +121,7 @@ final class CommandHandler {
                 command.getType() == Command.Type.HANGUP ? null : quotas.checkCommand(task.getRequest(), closesCall);
         // The split of a call with one leg adds no call.
         if (refusal == null && Commands.isSplit(command) && call.getLegs().size() > 1) {
-            refusal = node.leases().checkSplit(task.getRequest());
+            refusal = task.getSplitRefusal();
         }
         if (refusal != null) {
             task.onRefused(refusal);

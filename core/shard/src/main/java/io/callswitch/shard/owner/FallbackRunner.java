@@ -31,6 +31,7 @@ final class FallbackRunner {
         if (!CallEngine.isDue(call.getFallbackDueMicros(), proposer.getNowMicros())
                 || proposer.getManualRetries().isInRetryPeriod()
                 || mayLackSignals(call)
+                || node.leases().lacksEventBytes(call, node.getMonotonicMicros())
                 || (!call.isFallbackRunning() && !tryStart())) {
             return;
         }
@@ -38,6 +39,7 @@ final class FallbackRunner {
         Transition transition = Fallbacks.runNextStep(call, proposer);
         proposer.proposeControl(
                 Control.newBuilder().setPassesAncestorIds(transition.changes().size() > 1), transition);
+        proposer.chargeEventBytes(call, transition, /* chargedBytes= */ 0);
     }
 
     /** An undelivered answer may have connected two parties. Only the customer's trunk is worth waiting for while it is unreachable. */

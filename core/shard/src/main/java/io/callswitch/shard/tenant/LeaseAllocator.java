@@ -20,7 +20,7 @@ import java.util.Map;
  * <p>Safety. A grant takes only what {@code headroom} leaves after the other nodes' {@code heldCount}, which is the higher of a node's reported and
  * granted ceilings. So a lowered lease is given to another node only once its holder has reported it. Totals and ceilings are
  * absolute, so a lost or repeated message changes nothing. Live calls are counted by shard, so they count once while their shard
- * moves or has no owner.
+ * moves or has no owner. The leases of splits hold at most the tolerance, less the calls that are live or leased above the limit.
  *
  * <p>The state is soft. A new allocator starts with full buckets, and raises no lease of live calls until it knows every shard.
  */
@@ -70,7 +70,7 @@ final class LeaseAllocator {
             tenant.reportsByNodeId
                     .values()
                     .removeIf(report -> nowMicros - report.timeMicros() > REPORT_LIFETIME_MICROS);
-            List.of(tenant.calls, tenant.newCalls, tenant.eventBytes)
+            List.of(tenant.calls, tenant.splits, tenant.newCalls, tenant.eventBytes)
                     .forEach(leases -> leases.byNodeId.keySet().retainAll(tenant.reportsByNodeId.keySet()));
         }
         tenants.values().removeIf(tenant -> tenant.reportsByNodeId.isEmpty());
@@ -85,6 +85,7 @@ final class LeaseAllocator {
         final Map<String, Report> reportsByNodeId = new HashMap<>();
         final Int2IntOpenHashMap callCountsByShard = new Int2IntOpenHashMap();
         final Leases calls = new Leases();
+        final Leases splits = new Leases();
         final Leases newCalls = new Leases();
         final Leases eventBytes = new Leases();
         long shardCallCount;
@@ -107,13 +108,15 @@ final class LeaseAllocator {
                 long startingCount = reportsByNodeId.values().stream()
                         .mapToLong(Report::startingCallCount)
                         .sum();
-                long ceiling = calls.grantLease(
-                        nodeId, usage.getCalls(), (double) (limits.getMaxCalls() - shardCallCount - startingCount));
+                double headroom = (double) (limits.getMaxCalls() - shardCallCount - startingCount);
+                long ceiling = calls.grantLease(nodeId, usage.getCalls(), headroom);
+                double tolerance = Math.ceil(limits.getMaxCalls() * SPLIT_TOLERANCE);
+                double splitHeadroom = tolerance + Math.min(0, headroom - (double) calls.countHeld());
                 boolean knowsCalls =
                         callCountsByShard.size() >= shardCount || nowMicros - startMicros >= MAX_SHARD_WAIT_MICROS;
                 grant.setCallCeiling(knowsCalls ? ceiling : usage.getCalls().getCeiling())
-                        .setRefusesSplits(shardCallCount
-                                > limits.getMaxCalls() + Math.ceil(limits.getMaxCalls() * SPLIT_TOLERANCE));
+                        .setSplitCeiling(splits.grantLease(nodeId, usage.getSplits(), splitHeadroom))
+                        .setRefusesSplits(headroom + tolerance <= 0);
             }
             if (limits.hasMaxCallsPerSecond()) {
                 double headroom =
@@ -148,6 +151,10 @@ final class LeaseAllocator {
                     0, tokens.countTokens(nowMicros) + Math.max(MIN_DEBT_BYTES, ratePerSecond * MAX_DEBT_SECONDS));
             tokens.takeTokens(Math.min((double) usedCount, maxCount), nowMicros);
             return tokens.countTokens(nowMicros);
+        }
+
+        long countHeld() {
+            return byNodeId.values().stream().mapToLong(Lease::heldCount).sum();
         }
 
         /** Returns the node's new ceiling. {@code headroom} is what all nodes together may still use. */

@@ -1,5 +1,7 @@
 package io.callswitch.shard.tenant;
 
+import io.callswitch.calls.Commands;
+import io.callswitch.calls.WireCall;
 import io.callswitch.protocol.ClusterView;
 import io.callswitch.protocol.Problem;
 import io.callswitch.protocol.Tenants;
@@ -16,7 +18,7 @@ public final class LoopLeases {
     private final NodeLeases node;
     private final ClusterView cluster;
     private final int loopIndex;
-    /** The creations that were answered since the last {@link #setCallCounts}. */
+    /** The creations and splits that were answered since the last {@link #setCallCounts}. */
     private final Map<TenantLeases, Integer> startedCounts = new HashMap<>();
 
     public LoopLeases(NodeLeases node, ClusterView cluster) {
@@ -47,23 +49,21 @@ public final class LoopLeases {
     /** Returns the attempt to queue in place of {@code attempt}. Pass that to {@link #onAdmitted}. */
     public Attempt trackAttempt(Attempt attempt, boolean createsCall) {
         TenantLeases leases = hasTenants() ? node.findLeases(getTenant(attempt.getRequest())) : null;
-        if (leases == null || !(createsCall || leases.hasByteLimit())) {
+        if (leases == null) {
             return attempt;
         }
-        return createsCall
-                ? new TrackedAttempt(attempt, leases, /* callCount= */ 1, /* bytes= */ 0)
-                : new TrackedAttempt(
-                        attempt,
-                        leases,
-                        /* callCount= */ 0,
-                        attempt.getRequest().estimateSizeBytes());
+        if (createsCall) {
+            return new TrackedAttempt(attempt, leases, /* callCount= */ 1, /* bytes= */ 0, /* isSplit= */ false);
+        }
+        ShardRequest request = attempt.getRequest();
+        boolean isSplit = leases.hasCallLimit() && Commands.isSplit(request.getCommand());
+        int bytes = leases.hasByteLimit() ? request.estimateSizeBytes() : 0;
+        return isSplit || bytes > 0 ? new TrackedAttempt(attempt, leases, /* callCount= */ 0, bytes, isSplit) : attempt;
     }
 
     public void onAdmitted(Attempt attempt, long nowMicros) {
         if (attempt instanceof TrackedAttempt tracked) {
-            tracked.admitted = true;
-            tracked.leases.addWaiting(-tracked.callCount, -tracked.bytes);
-            tracked.leases.addRunning(tracked.callCount, tracked.bytes, nowMicros);
+            tracked.startRunning(nowMicros);
         }
     }
 
@@ -80,10 +80,19 @@ public final class LoopLeases {
         return refusal;
     }
 
-    /** Returns the refusal of a split, which adds a call, or null. */
-    public @Nullable Problem checkSplit(ShardRequest request) {
-        TenantLeases leases = node.findLeases(request.getTenant());
-        return leases == null ? null : leases.checkSplit();
+    /** Returns whether the events of {@code call} that no request causes must wait for {@code max_event_bytes_per_second}. */
+    public boolean lacksEventBytes(WireCall call, long nowMicros) {
+        return hasTenants() && checkLimits(call.getTenant(), /* createsCall= */ false, nowMicros) != null;
+    }
+
+    /** Counts {@code bytes} of proposed events of {@code call}, which no request's estimate covers. Returns the task that ends that, or null. */
+    public @Nullable Runnable countProposedBytes(WireCall call, int bytes, long nowMicros) {
+        TenantLeases leases = bytes > 0 && hasTenants() ? node.findLeases(call.getTenant()) : null;
+        if (leases == null || !leases.hasByteLimit()) {
+            return null;
+        }
+        leases.addRunning(/* callCount= */ 0, bytes, nowMicros);
+        return () -> leases.removeRunning(/* callCount= */ 0, bytes);
     }
 
     public void countEventBytes(String tenant, int bytes) {
@@ -104,15 +113,30 @@ public final class LoopLeases {
         final TenantLeases leases;
         final int callCount;
         final int bytes;
-        boolean admitted;
         private final Attempt attempt;
+        private final boolean isSplit;
+        private boolean admitted;
+        private @Nullable Problem splitRefusal;
 
-        TrackedAttempt(Attempt attempt, TenantLeases leases, int callCount, int bytes) {
+        TrackedAttempt(Attempt attempt, TenantLeases leases, int callCount, int bytes, boolean isSplit) {
             this.attempt = attempt;
             this.leases = leases;
             this.callCount = callCount;
             this.bytes = bytes;
-            leases.addWaiting(callCount, bytes);
+            this.isSplit = isSplit;
+            leases.addWaiting(callCount, isSplit ? 1 : 0, bytes);
+        }
+
+        void startRunning(long nowMicros) {
+            admitted = true;
+            endWaiting();
+            leases.addRunning(callCount, bytes, nowMicros);
+            splitRefusal = isSplit ? leases.startSplit() : null;
+        }
+
+        @Override
+        public @Nullable Problem getSplitRefusal() {
+            return splitRefusal;
         }
 
         @Override
@@ -137,14 +161,19 @@ public final class LoopLeases {
             attempt.sendBackpressure();
         }
 
+        private void endWaiting() {
+            leases.addWaiting(-callCount, isSplit ? -1 : 0, -bytes);
+        }
+
         private void endTracking() {
             if (!admitted) {
-                leases.addWaiting(-callCount, -bytes);
-            } else if (callCount > 0) {
-                startedCounts.merge(leases, callCount, Integer::sum);
-            } else {
-                leases.removeRunning(/* callCount= */ 0, bytes);
+                endWaiting();
+                return;
             }
+            if (callCount > 0 || (isSplit && splitRefusal == null)) {
+                startedCounts.merge(leases, 1, Integer::sum);
+            }
+            leases.removeRunning(/* callCount= */ 0, bytes);
         }
     }
 }

@@ -12,8 +12,8 @@ import org.jspecify.annotations.Nullable;
 
 /** What one node has used of one tenant's limits, and may still use. The node's loops share it. Thread-safe. Times are monotonic. */
 final class TenantLeases {
-    /** Live calls must not depend on the allocator, so an older lease of event bytes delays nothing. */
-    private static final long BYTE_LEASE_LIFETIME_MICROS = 500_000;
+    /** Live calls must not depend on the allocator, so an older grant delays no command or signal. */
+    private static final long GRANT_LIFETIME_MICROS = 500_000;
     /** Commands always get this part of the event bytes, so that they can end the calls whose signals take the rest. */
     private static final double RESERVED_BYTE_FRACTION = 0.05;
 
@@ -21,9 +21,13 @@ final class TenantLeases {
     private final TokenBucket reservedBytes = new TokenBucket(/* capacity= */ 1, /* refillInterval= */ 1);
     private volatile Limits limits = new Limits(TenantRecord.getDefaultInstance());
     private TenantGrant grant = TenantGrant.getDefaultInstance();
-    private long byteLeaseEndMicros = Long.MIN_VALUE;
+    private long grantEndMicros = Long.MIN_VALUE;
     private long newCallCount;
     private long waitingCallCount;
+    private long waitingSplitCount;
+    // A split takes the lease of calls if that has room, and otherwise that of splits.
+    private long callLeaseSplitCount;
+    private long toleratedSplitCount;
     /** The admitted calls that no loop's count of live calls has yet. */
     private long startingCallCount;
     // These are estimates of the actions' events.
@@ -70,7 +74,7 @@ final class TenantLeases {
     /** Returns the limit that a new call must wait for, or null. */
     synchronized @Nullable Problem checkCreation(long nowMicros) {
         TenantRecord values = limits.values();
-        if (values.hasMaxCalls() && newCallCount >= grant.getCallCeiling()) {
+        if (values.hasMaxCalls() && !hasCallLease()) {
             return limits.callRefusal();
         }
         if (values.hasMaxCallsPerSecond() && newCallCount >= grant.getNewCallCeiling()) {
@@ -79,21 +83,38 @@ final class TenantLeases {
         return grant.getReservesEventBytes() || lacksBytes(nowMicros) ? limits.byteRefusal() : null;
     }
 
-    synchronized @Nullable Problem checkSplit() {
-        return limits.values().hasMaxCalls() && grant.getRefusesSplits() ? limits.callRefusal() : null;
+    boolean hasCallLimit() {
+        return limits.values().hasMaxCalls();
+    }
+
+    /** Counts a split as a starting call, or returns its refusal. */
+    synchronized @Nullable Problem startSplit() {
+        if (hasCallLease()) {
+            callLeaseSplitCount++;
+        } else if (hasSplitLease() || !grant.getRefusesSplits()) {
+            toleratedSplitCount++;
+        } else {
+            return limits.callRefusal();
+        }
+        startingCallCount++;
+        return null;
     }
 
     /** Returns the limit that a command or signal must wait for, or null. */
     synchronized @Nullable Problem checkAction(long nowMicros) {
+        if (lacksSplitLease(nowMicros)) {
+            return limits.callRefusal();
+        }
         return lacksBytes(nowMicros) && reservedBytes.countTokens(nowMicros) <= 0 ? limits.byteRefusal() : null;
     }
 
     /** Returns whether a report would get the waiting requests a higher lease. */
     synchronized boolean needsReport(long nowMicros) {
-        return !leaseIsShort && hasBlockedRequest(nowMicros);
+        return (!leaseIsShort && hasBlockedRequest(nowMicros)) || lacksSplitLease(nowMicros);
     }
 
-    synchronized void addWaiting(int callCount, long bytes) {
+    synchronized void addWaiting(int callCount, int splitCount, long bytes) {
+        waitingSplitCount += splitCount;
         waitingCallCount += callCount;
         waitingBytes += bytes;
     }
@@ -138,8 +159,14 @@ final class TenantLeases {
         return TenantUsage.newBuilder()
                 .setLimits(limits.values())
                 .setStartingCallCount(startingCallCount)
-                .setCalls(calls.setCeiling(grant.getCallCeiling()).build())
                 .setNewCalls(calls.setCeiling(grant.getNewCallCeiling()).build())
+                .setCalls(calls.setTotal(newCallCount + callLeaseSplitCount)
+                        .setWaiting(waitingCallCount + waitingSplitCount)
+                        .setCeiling(grant.getCallCeiling()))
+                .setSplits(LeaseUsage.newBuilder()
+                        .setTotal(toleratedSplitCount)
+                        .setWaiting(waitingSplitCount)
+                        .setCeiling(grant.getSplitCeiling()))
                 .setEventBytes(LeaseUsage.newBuilder()
                         .setTotal(totalBytes)
                         .setWaiting(waitingBytes + runningBytes)
@@ -149,7 +176,7 @@ final class TenantLeases {
 
     synchronized void applyGrant(TenantGrant newGrant, long nowMicros) {
         grant = newGrant;
-        byteLeaseEndMicros = nowMicros + BYTE_LEASE_LIFETIME_MICROS;
+        grantEndMicros = nowMicros + GRANT_LIFETIME_MICROS;
         leaseIsShort = hasBlockedRequest(nowMicros);
     }
 
@@ -158,9 +185,27 @@ final class TenantLeases {
                 || (waitingBytes > 0 && lacksBytes(nowMicros));
     }
 
+    private boolean hasCallLease() {
+        return newCallCount + callLeaseSplitCount < grant.getCallCeiling();
+    }
+
+    private boolean hasSplitLease() {
+        return toleratedSplitCount < grant.getSplitCeiling();
+    }
+
+    /** Returns whether a split waits for a grant that will either lease or refuse it. */
+    private boolean lacksSplitLease(long nowMicros) {
+        return waitingSplitCount > 0
+                && hasCallLimit()
+                && nowMicros < grantEndMicros
+                && !grant.getRefusesSplits()
+                && !hasCallLease()
+                && !hasSplitLease();
+    }
+
     private boolean lacksBytes(long nowMicros) {
         return hasByteLimit()
-                && nowMicros < byteLeaseEndMicros
+                && nowMicros < grantEndMicros
                 && getEventBytes() + runningBytes >= grant.getEventByteCeiling();
     }
 }

@@ -231,6 +231,7 @@ public final class Outcomes {
         ByteString result = CommandCodec.encodeResult(transition.result(), scopeId);
         proposer.proposeEntry(
                 transition, createOutcome(NewOutcome.Kind.SUCCESS, request, call.getNumber(), result), joinStep);
+        proposer.chargeEventBytes(call, transition, request.estimateSizeBytes());
         proposer.sendAfterProposals(task, new Reply.Succeeded(transition.result()));
     }
 

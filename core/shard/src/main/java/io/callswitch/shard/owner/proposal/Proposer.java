@@ -358,6 +358,15 @@ public final class Proposer implements CallContext {
         proposeEntry(transition, null, null, control.build());
     }
 
+    /** Charges the latest proposal's {@code transition} of {@code call} to its tenant's limit, less the {@code chargedBytes} of its request. */
+    public void chargeEventBytes(WireCall call, Transition transition, int chargedBytes) {
+        Runnable release = node.leases()
+                .countProposedBytes(call, transition.eventBlock().size() - chargedBytes, node.getMonotonicMicros());
+        if (release != null) {
+            runAfterProposals(_ -> release.run());
+        }
+    }
+
     /** Every call that {@code transition} changes must be of this shard. */
     public void proposeEntry(Transition transition, @Nullable NewOutcome outcome, @Nullable JoinStep joinStep) {
         boolean passesAncestorIds = outcome != null && transition.changes().size() > 1;

@@ -5,6 +5,7 @@ import io.callswitch.shard.routing.Attempt;
 import io.callswitch.shard.routing.Reply;
 import io.callswitch.shard.routing.ShardRequest;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** A command, signal or read at its owner. Its handler starts over each time that it runs. */
 public final class RequestTask implements Task, Attempt {
@@ -33,6 +34,11 @@ public final class RequestTask implements Task, Attempt {
     @Override
     public void sendRedirect() {
         attempt.sendRedirect();
+    }
+
+    @Override
+    public @Nullable Problem getSplitRefusal() {
+        return attempt.getSplitRefusal();
     }
 
     /** Makes a following command address the call {@code callId} of the same shard. */
