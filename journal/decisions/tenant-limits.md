@@ -32,9 +32,17 @@ its successor starts with a full bucket. That test found these faults:
 | Four applications of one tenant took all of `max_live_call_memory` | Memory was shared by application | A named tenant's calls are charged to one key |
 | A tenant of 25 calls a second had 6 refusals in a stall of 2 s | Its reservation had a burst of 2 on each loop | A tenant reserves at least 10 calls a second on each loop |
 
+## Splits and fallbacks
+
+| Fault | Cause | Change | In `TenantLimitTest` |
+| --- | --- | --- | --- |
+| Concurrent parks made 62 calls against 20 | A flag refused splits, and it lagged by two reports | A split takes a lease of `max_calls` or of its tolerance, and waits for a grant if it has none | 40 calls against 20, then 22 |
+| Fallbacks gave 3 to 4 times the event bytes | The 5% that commands keep was charged with the size of the request, which can cause ten large events | Steps wait like commands. Commands, steps and timers are charged with the size of their events. | 1.6 times, then within 10% |
+
+A local allowance of splits for each node needs no wait, but it either refuses far below the limit or exceeds it by the number of nodes. It was not built.
+
 ## Open
 
-- Nothing delays the events of fallbacks and timers, or the signals of a shared trunk. A loop of `set_fallback` gave 1.5 MB/s against 0.5, through the 5% that commands keep.
-  A shared trunk has one window of signals for each node, so it needs a window for each tenant first.
+- [Retention between tenants](../bugs/tenants-1-shared-size-cap.md), and [the signals of a shared trunk](../bugs/tenants-2-signals-of-shared-trunk.md).
 - `max_new_calls_per_second` could be one more lease, and would then hold for skewed sites too.
 - The allocator's work for a report grows with the nodes times the limited tenants. It was not measured on a large cluster.

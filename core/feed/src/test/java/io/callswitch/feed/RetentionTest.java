@@ -2,7 +2,9 @@ package io.callswitch.feed;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.callswitch.feed.proto.Filter;
 import io.callswitch.protocol.ErrorCode;
+import io.callswitch.testing.ExpectedFailure;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -59,6 +61,22 @@ class RetentionTest {
             assertThat(cluster.getFeed(nodeId).getFloorOffset()).isEqualTo(feed.getFloorOffset());
             cluster.assertRetainedEvents(nodeId);
         }
+    }
+
+    @Test
+    @ExpectedFailure(bug = "tenants-1", message = "the idle tenant's cursor has expired")
+    void keepsCursorOfOneTenantThroughTrafficOfAnother() {
+        var cluster = new FeedCluster(2, FeedCluster.SMALL_SETTINGS).activateFormat4();
+        cluster.setRetention(86_400_000_000L, 40_000);
+        var client = new SubscriptionClient(cluster, "gateway-4", new SubscriptionKey("acme/billing", "invoices"));
+        cluster.awaitValue(client.put(Filter.newBuilder().setTenant("acme").build(), /* startEarliest= */ true));
+
+        cluster.publishRandomActions(3000);
+        cluster.simulation.runFor(5_000_000);
+
+        assertThat(cluster.awaitValue(client.get()).expired())
+                .as("the idle tenant's cursor has expired")
+                .isFalse();
     }
 
     @Test

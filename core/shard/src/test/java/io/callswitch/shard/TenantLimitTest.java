@@ -15,6 +15,7 @@ import io.callswitch.protocol.proto.Fallback;
 import io.callswitch.protocol.proto.Signal;
 import io.callswitch.protocol.proto.TenantRecord;
 import io.callswitch.shard.routing.ShardRequest;
+import io.callswitch.testing.ExpectedFailure;
 import io.callswitch.testkit.LinkConditions;
 import java.util.ArrayList;
 import java.util.List;
@@ -160,6 +161,27 @@ class TenantLimitTest extends TenantFixture {
                         .setLegId(call.getLegId())
                         .setFollowSuccessors(true)
                         .setFollowedLegId(call.getLegId()));
+    }
+
+    @Test
+    @ExpectedFailure(bug = "tenants-2", message = "event bytes of 5 s")
+    void keepsMaxEventBytesWhenSharedTrunkCausesMostEvents() {
+        TestTrunk trunk = cluster.simulation.addMachine(TestTrunk.PEER_ID).start(TestTrunk::new);
+        cluster.runFor(2 * SECOND);
+        setLimits(TenantRecord.newBuilder().setMaxEventBytesPerSecond(20_000));
+        CommandResult call =
+                createCall(cluster.createOriginate().setTrunk(Trunks.SIMULATOR)).awaitValue();
+        trunk.sendSignal("switch-0", TestCluster.createSignal(call, 1, Signal.Type.ANSWER));
+
+        for (int index = 0; index < 500; index++) {
+            Signal speech = TestCluster.createSignal(call, 2 + index, Signal.Type.SPEECH).toBuilder()
+                    .setText("x".repeat(1000))
+                    .build();
+            trunk.sendSignal("switch-0", speech);
+            cluster.runFor(SECOND / 100);
+        }
+
+        assertThat(countEventBytes()).as("event bytes of 5 s").isLessThan(125_000);
     }
 
     @Test
