@@ -34,3 +34,4 @@ Of 2,500 later seeds, one failed in the checker: it required a correction where 
 | A correction is missing | 706937 at db3773e3 | An overdue ring timeout released a leg after a later departure, which made the estimate final, although it also lacked signals. | Any estimate that lacks signals is corrected. |
 | A correction ends after its phone's hangup | 711339 at db3773e3 | The hangup fired an overdue ring timer, which released the same leg at a later departure. An owner could do the same to a bill. | The hangup that is being applied counts as pending. |
 | A phone's record is 241 s ahead | 710940 at db3773e3 | Two restarted nodes sent their wrong clocks to a trunk before they had heard any other. Slow clocks would have shortened bills. | A node polls no trunk in its first 500 ms. |
+| A correction ends after its leg's release | 720889 at 135b26be | The replay ended a lost leg with no phone at time 0, which the timers read as no limit. A later ring deadline then released its peer. | That leg stays until the action. |

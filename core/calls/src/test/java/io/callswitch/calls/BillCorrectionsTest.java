@@ -171,6 +171,17 @@ class BillCorrectionsTest extends CallFixture {
     }
 
     @Test
+    void endsPeerOfLostLegWithoutPhoneAtTheLoss() {
+        String caller = createLeg("'incoming','to':'800','ring_timeout_ms':65000,'max_duration_ms':70000");
+        String agent = answerLeg(dialAgent(caller, "a"));
+        cutOff(caller);
+        recordsByLegId.remove(caller);
+        endLostLegs(caller);
+
+        assertThat(correctBills()).containsExactly(Map.entry(agent, "peer_hangup switch 62000"));
+    }
+
+    @Test
     void billsLegDialedAfterOverdueDeadlineWithoutEstimate() {
         String caller = answerLeg(createLeg("'incoming','to':'800','max_duration_ms':2500"));
         cutOff(caller);

@@ -136,8 +136,10 @@ final class ActionReplay implements CallContext {
                 }));
             }
         }
-        long endMicros = ending.getReason() == Reason.TRUNK_LOST
-                ? Math.max(timeMicros, legRecord.getReleasedAtMicros())
+        // A lost leg that never had a phone has no such time, and stays until the action.
+        long phoneEndMicros = Math.max(timeMicros, legRecord.getReleasedAtMicros());
+        long endMicros = ending.getReason() == Reason.TRUNK_LOST && phoneEndMicros != 0
+                ? phoneEndMicros
                 : ending.getCauseMicros();
         if (ending.getHungUpBy() == Bill.Initiator.PHONE) {
             appliedHangupMicrosByLegId.put(legId, endMicros);
