@@ -335,14 +335,20 @@ test("running instances follow changes of the partitions and the filter, and han
   const stopTraffic = repeatUntilStopped(runTransfer);
   for (const partitions of [4, 6, 2, 1, 3]) {
     await client.updateSubscription("changing", { partitions });
-    const isConnected = async () => {
-      const subscription = await client.getSubscription("changing");
-      return subscription.partitions === partitions && subscription.connected && subscription.lag_seconds < 0.5;
+    // Each partition acknowledges once a second, at its own times, so `lag_seconds` need not fall below 1.
+    const waitForPartitions = async () => {
+      const readSubscription = () => client.getSubscription("changing");
+      await waitUntil(
+        `${partitions} partitions exist`,
+        async () => (await readSubscription()).partitions === partitions,
+      );
+      const offset = await createCalls(1);
+      await waitUntil(`${partitions} partitions have acknowledged offset ${offset}`, async () => {
+        const subscription = await readSubscription();
+        return subscription.connected && subscription.acked_offset >= offset;
+      });
     };
-    await Promise.race([
-      ...consumers.map(({ done }) => done),
-      waitUntil(`${partitions} partitions are connected`, isConnected),
-    ]);
+    await Promise.race([...consumers.map(({ done }) => done), waitForPartitions()]);
   }
   await stopTraffic();
   const changeOffset = await createCalls(1);
