@@ -4,7 +4,6 @@ import { once } from "node:events";
 import { existsSync, readFileSync } from "node:fs";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
-import { testExpectedFailure } from "@callswitch/testing";
 import WebSocket from "ws";
 import { createHeaders } from "../../src/client/http.js";
 import type { Control } from "../../src/client/model.js";
@@ -67,8 +66,7 @@ export function registerSlowConsumerTests(api: Application): void {
     await waitUntil("the last pong", () => lastPong === "last", 20_000);
   });
 
-  const knownBug = { bug: "consumers-19", message: "blocked is false" };
-  testExpectedFailure("a consumer with few events behind its full socket is blocked", knownBug, async (context) => {
+  test("a consumer with few events behind its full socket is blocked until it has read them", async (context) => {
     const eventBytes = 24_000;
     const { call_id } = await api.createAnsweredCall();
     await api.waitForJournal(call_id, "leg.answered");
@@ -94,7 +92,8 @@ export function registerSlowConsumerTests(api: Application): void {
       queuedBytes = Math.max(previousBytes, readQueuedBytes(ports));
       unsentCount = eventCount < 8 || queuedBytes > previousBytes + eventBytes / 2 ? 0 : unsentCount + 1;
     }
-    await sleep(3000);
-    assert.ok((await readSubscription()).blocked, `blocked is false with ${queuedBytes} bytes in the socket`);
+    await waitUntil("blocked", async () => (await readSubscription()).blocked);
+    socket.resume();
+    await waitUntil("the end of blocked", async () => !(await readSubscription()).blocked);
   });
 }

@@ -351,13 +351,16 @@ public final class EventStream {
         scheduleSocketCheck();
     }
 
-    /** A write can fill the socket of a subscription's stream, which becomes BLOCKED only at its next event. */
+    /** A write can fill the socket of a subscription's stream, which becomes BLOCKED only at an event that finds the sink's buffer full too. */
     private void scheduleSocketCheck() {
         if (consumerEpoch != 0 && !socketCheckScheduled) {
             socketCheckScheduled = true;
             getScheduler().schedule(SOCKET_CHECK_DELAY_MICROS, () -> {
                 socketCheckScheduled = false;
-                socketBlocked = !isClosed() && !sink.isWritable();
+                socketBlocked = !isClosed() && (!sink.isWritable() || sink.hasUnsentEvents());
+                if (socketBlocked) {
+                    scheduleSocketCheck();
+                }
             });
         }
     }

@@ -18,6 +18,11 @@ public interface StreamSink {
     /** Returns false while the transport's buffer is full. It later calls {@link EventStream#onWritable}. */
     boolean isWritable();
 
+    /** Returns whether events wait behind a full socket. The sink stays writable until they fill its buffer, and nothing reports their end. */
+    default boolean hasUnsentEvents() {
+        return !isWritable();
+    }
+
     /** Ends a stream that never started. */
     void refuseStream(Problem problem);
 

@@ -59,6 +59,9 @@ final class ConsumerConnection implements StreamSink, StreamListener {
     private long lastFlushNumber;
     private int pendingAcknowledgmentCount;
 
+    /** The writes of events that the socket has yet to accept. */
+    private int deferredWriteCount;
+
     /** The replies that were written since the socket's buffer became full. */
     private int bufferedReplyCount;
 
@@ -81,10 +84,17 @@ final class ConsumerConnection implements StreamSink, StreamListener {
         this.loop = loop;
         this.eventWriter = eventWriter;
         eventOutput = exchange.createDirectOutput();
-        eventOutput.setDeferralListener(byteCount -> unreadEvents.addWrite(
-                request.source().application(),
-                byteCount,
-                () -> loop.getScheduler().execute(this::resetConnection)));
+        eventOutput.setDeferralListener(byteCount -> {
+            Runnable releaseWrite = unreadEvents.addWrite(
+                    request.source().application(),
+                    byteCount,
+                    () -> loop.getScheduler().execute(this::resetConnection));
+            deferredWriteCount++;
+            return () -> {
+                deferredWriteCount--;
+                releaseWrite.run();
+            };
+        });
     }
 
     void open() {
@@ -100,6 +110,11 @@ final class ConsumerConnection implements StreamSink, StreamListener {
     @Override
     public boolean isWritable() {
         return getConnection().isWritable();
+    }
+
+    @Override
+    public boolean hasUnsentEvents() {
+        return deferredWriteCount > 0;
     }
 
     @Override
