@@ -104,6 +104,7 @@ the code and names the tests of its time; [the manual](../README.md#documentatio
 [one-delivery-path](decisions/one-delivery-path.md),
 [stream-storms](decisions/stream-storms.md),
 [gateway-capacity](decisions/gateway-capacity.md),
+[catch-up-shares](decisions/catch-up-shares.md),
 [fan-out](decisions/fan-out.md),
 [delivery-rounds](decisions/delivery-rounds.md),
 [delivery-at-high-rates](decisions/delivery-at-high-rates.md),

@@ -61,8 +61,7 @@ A model of each gateway's spare capacity was rejected. A delivery thread is 65% 
 `short-lag` had taken 0.7-0.8 s. With all of these changes, two runs on 20 cores took 2.0 and 21.4 s, beside another workload, and the host withheld 35% of the machine in the second. No comparison was made on one host.
 
 By calculation, the sweep's larger share does not apply to the first run: one reader is minor beside 100 that are 90 s behind only from a lag of about 7 s. A starved reader reaches that lag, and then gets
-an eighth of the time instead of a third, which probably made the second run worse. To try: never treat the nearest group as minor while its lag is under a quarter of the sweep's. The limit on helpers, and the larger
-steps of lagging groups, are the suspects for the first run.
+an eighth of the time instead of a third, which probably made the second run worse. [Catch-up shares](catch-up-shares.md) has the cause of the first run, and the fix.
 
 ## Balance
 
