@@ -12,6 +12,7 @@ import { Application } from "./support/application.js";
 import { Cluster, LAUNCHER_PATH, runCli } from "./support/cluster.js";
 import { checkRecords } from "./support/load.js";
 import { buildPreviousRelease } from "./upgrade/previous-release.js";
+import { runPreviousTypeScriptSdk } from "./upgrade/previous-typescript-sdk.js";
 
 const previousLauncherPath = await buildPreviousRelease();
 
@@ -32,6 +33,10 @@ async function runPreviousBench(cluster: Cluster, stopSignal: AbortSignal): Prom
       env,
     }).catch((error: Error & { stdout: string }) => assert.fail(`${error.message}\n${error.stdout}`));
   }
+}
+
+function throwFirstFailure(results: PromiseSettledResult<unknown>[]): void {
+  for (const result of results) if (result.status === "rejected") throw result.reason;
 }
 
 test("a cluster of the previous release is upgraded node by node, under load and through crashes", async (context) => {
@@ -58,6 +63,10 @@ test("a cluster of the previous release is upgraded node by node, under load and
       if (record.kind === "event") eventCount++;
     },
   });
+  const clientResults = Promise.allSettled([
+    recording,
+    runPreviousTypeScriptSdk(previousLauncherPath, cluster.file, recordingController.signal),
+  ]);
 
   async function waitForEvents(): Promise<void> {
     const expectedEventCount = eventCount + 200;
@@ -97,7 +106,7 @@ test("a cluster of the previous release is upgraded node by node, under load and
       runPreviousBench(cluster, benchController.signal),
       upgradeNodes().finally(() => benchController.abort()),
     ]);
-    for (const result of results) if (result.status === "rejected") throw result.reason;
+    throwFirstFailure(results);
 
     assert.equal(await getActiveFormat(), previousFormat, "the format while an old trunk is connected");
     process.kill(phonesPid);
@@ -106,8 +115,9 @@ test("a cluster of the previous release is upgraded node by node, under load and
     await waitForEvents();
   } finally {
     recordingController.abort();
-    await recording;
+    await clientResults;
   }
+  throwFirstFailure(await clientResults);
 
   const verdict = checkRecords(records);
   assert.deepEqual(verdict.examples, []);
