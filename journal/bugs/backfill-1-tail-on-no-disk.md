@@ -12,3 +12,5 @@
   - Voting only after the copy, as in release 0.3.0. A rebuild then leaves two voters for as long as a day of events takes to copy.
 - **Cost:** A replica that returns far behind replays its log before it takes the snapshot, and copies that much less. No replica backfills until format 4 is active, since earlier snapshots lack the indexes.
 - **Tests:** `LogTailTest`, and `BackfillTest.votesAndServesBeforeItHasEveryEvent`, which now also wipes the leader's disk.
+- **On real processes:** One run, with three sequencers that held 1.5 GB, beside `steady --scale 0.03`, all on two shared cores. A follower with an empty disk voted 40 s after its start, with 1.1 GB still to copy.
+  The leader's disk was then deleted too. Both were rebuilt 71 s later, the checker passed, and all three replicas served the same 83,710 events.

@@ -9,12 +9,12 @@ import io.callswitch.feed.segment.SegmentLog;
 
 /** Reads what another replica asks to copy. Runs on the store's worker. */
 final class CopySource {
-    private static final int BLOCKS_PER_CHUNK = 32;
+    static final int BLOCKS_PER_CHUNK = 32;
 
     /** Copying a checkpoint of live calls costs as much as several segments, so a backfill must defer this part of the distance between two. */
     private static final int CHECKPOINT_DISTANCE_TO_DEFERRED_RATIO = 4;
 
-    private final int chunkBytes;
+    private final int blockBytes;
     private final int minDeferredSegmentCount;
 
     /** The encoded checkpoint of the segment that begins at {@code checkpointOffset}, while it is being sent. */
@@ -23,7 +23,7 @@ final class CopySource {
     private long checkpointOffset;
 
     CopySource(FeedSettings settings) {
-        chunkBytes = BLOCKS_PER_CHUNK * settings.blockBytes();
+        blockBytes = settings.blockBytes();
         minDeferredSegmentCount = settings.segmentsPerCheckpoint() / CHECKPOINT_DISTANCE_TO_DEFERRED_RATIO;
     }
 
@@ -34,13 +34,16 @@ final class CopySource {
             // The first checkpoint would tell the requester that the absent events have expired.
             return reply.build();
         }
+        int blockCount = request.getChunkBlockCount();
+        int chunkBytes = blockBytes * (blockCount > 0 ? Math.min(blockCount, BLOCKS_PER_CHUNK) : BLOCKS_PER_CHUNK);
         long startOffset = log.getPlanner().findLatestCheckpoint(request.getMaxCheckpointOffset());
         if (request.getAfterOffset() > 0
                 && log.countSegments(request.getAfterOffset(), startOffset) < minDeferredSegmentCount) {
             startOffset = log.getFirstOffset();
         }
         if (request.getAfterOffset() + 1 < startOffset) {
-            reply.setCheckpointChunk(readCheckpointChunk(log, startOffset, request.getCheckpointPosition()));
+            reply.setCheckpointChunk(
+                    readCheckpointChunk(log, startOffset, request.getCheckpointPosition(), chunkBytes));
         } else if (request.getAfterOffset() < log.getLastOffset()) {
             CopyReply.SegmentChunk chunk = request.hasChunkIndex()
                     ? log.readSegmentChunk(request.getAfterOffset() + 1, request.getChunkIndex(), chunkBytes)
@@ -48,12 +51,12 @@ final class CopySource {
             if (chunk != null) {
                 return reply.setSegmentChunk(chunk).build();
             }
-            reply.setEvents(readEvents(log, request.getAfterOffset(), request.getEventCount()));
+            reply.setEvents(readEvents(log, request.getAfterOffset(), request.getEventCount(), chunkBytes));
         }
         return reply.build();
     }
 
-    private CopyReply.Events readEvents(SegmentLog log, long afterOffset, int eventCount) {
+    private static CopyReply.Events readEvents(SegmentLog log, long afterOffset, int eventCount, int chunkBytes) {
         // Ending at a segment's boundary lets the next request take a whole file.
         long segmentEnd = log.findSegmentEnd(afterOffset + 1);
         EventBatch batch = eventCount > 0
@@ -66,7 +69,8 @@ final class CopySource {
                 .build();
     }
 
-    private CopyReply.CheckpointChunk readCheckpointChunk(SegmentLog log, long firstOffset, int position) {
+    private CopyReply.CheckpointChunk readCheckpointChunk(
+            SegmentLog log, long firstOffset, int position, int chunkBytes) {
         if (checkpoint.isEmpty() || checkpointOffset != firstOffset) {
             checkpoint = log.getPlanner().readCheckpoint(firstOffset).toByteString();
             checkpointOffset = firstOffset;

@@ -12,6 +12,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Pipelines the requests of one transfer, so that the source's reads, the network and the local writes overlap. Replies
  * are taken in order, and a timeout repeats every unanswered request.
+ *
+ * <p>A link that takes long for one chunk looks inactive, and the change to a relay then drops that chunk. So a transfer that fails after two
+ * timeouts in a row makes the chunks of the next one smaller, and only a finished transfer makes them larger.
  */
 final class CopyWindow {
     private static final int MAX_WINDOW_SIZE = 8;
@@ -44,6 +47,11 @@ final class CopyWindow {
     private int remainingAttemptCount;
     private int reservedSlotCount;
     private int windowSize = 1;
+    private int chunkBlockCount = CopySource.BLOCKS_PER_CHUNK;
+    private int nextChunkBlockCount = CopySource.BLOCKS_PER_CHUNK;
+
+    /** Whether no request has had its reply since the last timeout. */
+    private boolean timedOut;
 
     CopyWindow(
             Scheduler scheduler,
@@ -61,6 +69,7 @@ final class CopyWindow {
         cancelRequests();
         sourceId = nextSourceId;
         remainingAttemptCount = 1;
+        chunkBlockCount = nextChunkBlockCount;
         sendRequest(firstRequest);
     }
 
@@ -80,6 +89,7 @@ final class CopyWindow {
             return null;
         }
         unansweredRequests.remove();
+        timedOut = false;
         replyTimeoutMicros = computeTimeoutMicros(oldest);
         boolean slow = scheduler.getMonotonicMicros() - oldest.sentAtMicros() > TARGET_REPLY_MICROS;
         windowSize = Math.clamp(slow ? windowSize - 1L : windowSize + 1L, 1, MAX_WINDOW_SIZE);
@@ -101,6 +111,11 @@ final class CopyWindow {
     /** Returns whether no further reply is expected. */
     boolean isFinished() {
         return unansweredRequests.isEmpty() && nextRequestIndex > lastRequestIndex;
+    }
+
+    /** Called once a whole checkpoint or segment has arrived. */
+    void onTransferFinished() {
+        nextChunkBlockCount = Math.min(2 * chunkBlockCount, CopySource.BLOCKS_PER_CHUNK);
     }
 
     void cancelRequests() {
@@ -133,8 +148,9 @@ final class CopyWindow {
     }
 
     private void sendRequest(CopyRequest.Builder builder) {
-        CopyRequest request =
-                builder.setRequestId(scheduler.getRandom().nextLong()).build();
+        CopyRequest request = builder.setChunkBlockCount(chunkBlockCount)
+                .setRequestId(scheduler.getRandom().nextLong())
+                .build();
         unansweredRequests.add(new SentRequest(request, scheduler.getMonotonicMicros()));
         if (unansweredRequests.size() == 1) {
             restartTimeout();
@@ -152,6 +168,10 @@ final class CopyWindow {
 
     private void handleTimeout() {
         windowSize = 1;
+        if (timedOut) {
+            nextChunkBlockCount = Math.max(1, chunkBlockCount / 4);
+        }
+        timedOut = true;
         expiredRequests.addAll(unansweredRequests);
         while (expiredRequests.size() > MAX_EXPIRED_REQUESTS) {
             expiredRequests.remove();

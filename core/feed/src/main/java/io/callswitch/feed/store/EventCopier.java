@@ -231,6 +231,7 @@ public final class EventCopier {
     }
 
     private void finishTransfer() {
+        window.onTransferFinished();
         busy = false;
         peersWithSameGap.clear();
         checkpoint = ByteString.EMPTY;
