@@ -21,4 +21,7 @@ rewritten. Placeholder events would reach every reader.
 **Open:** Rewinding the feed to the segments' end needs its state at that offset, which the snapshot has replaced. Keeping the earlier
 events needs every reader to know the gap's offset and time range. The loss is reported by 410, and the segments stay in `events/quarantine/`.
 
+The reconciliation of [floors-2](floors-2-lost-events-not-reported-as-truncated.md) would now repair the snapshots of that attempt. The search by time, and the history of a call
+that changed in the gap and ended after it, would still be wrong, so it was not repeated.
+
 **Expected failure:** `RestoreTest.keepsTheEventsOfCopiesWhoseSegmentsAreOlderThanTheirLogs`.
