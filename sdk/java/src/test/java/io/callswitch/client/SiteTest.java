@@ -131,6 +131,34 @@ class SiteTest extends ScriptedCluster {
         }
     }
 
+    @Test
+    void leavesASiteWhoseGatewaysAllRefuseStreams() throws Exception {
+        try (var remote = new ScriptedNode()) {
+            first.reportSite("east");
+            second.reportSite("east");
+            remote.reportSite("west");
+            try (var client = configureClient()
+                    .gatewayUrls(List.of(first.getUrl(), second.getUrl(), remote.getUrl()))
+                    .site("east")
+                    .build()) {
+                client.consumeEvents(Filter.ALL).start(event -> {});
+
+                // The first attempts may precede the answers that name the sites.
+                for (int round = 0; round < 3; round++) {
+                    waitUntil(() -> {
+                        for (ScriptedNode local : List.of(first, second)) {
+                            if (!local.listWaitingRequests().isEmpty()) {
+                                local.takeRequest().respondWithProblem(503, "unavailable", "refused");
+                            }
+                        }
+                        return !remote.listWaitingRequests().isEmpty();
+                    });
+                    remote.takeRequest().startStream(0, 7).disconnect();
+                }
+            }
+        }
+    }
+
     private ClientBuilder configureSingleUrl() {
         return configureClient().gatewayUrls(List.of(first.getUrl()));
     }

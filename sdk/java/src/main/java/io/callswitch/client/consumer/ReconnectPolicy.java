@@ -6,6 +6,7 @@ import io.callswitch.client.transport.CertificateFailures;
 import io.callswitch.client.transport.Endpoint;
 import io.callswitch.client.transport.EndpointGroup;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import org.slf4j.Logger;
@@ -27,10 +28,15 @@ final class ReconnectPolicy {
     private static final long WARNING_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
     private static final AtomicLong NEXT_WARNING_NANOS = new AtomicLong(System.nanoTime());
 
+    private static final int REFUSALS_TO_LEAVE_SITE = 2;
+
     private final EndpointGroup gateways;
     private final long failoverTimeoutMillis;
     private final CertificateFailures certificateFailures = new CertificateFailures();
     private int failureCount;
+    /** The consecutive failures with the code {@code unavailable}. */
+    private int refusalCount;
+
     private int readyTimeoutCount;
     private long retryHintMillis;
     private boolean direct;
@@ -73,6 +79,7 @@ final class ReconnectPolicy {
     void recordReady() {
         hasConnected = true;
         failureCount = 0;
+        refusalCount = 0;
         readyTimeoutCount = 0;
     }
 
@@ -100,15 +107,30 @@ final class ReconnectPolicy {
                 || (hasConnected && (isCertificateFailure || isFromProxy));
         if (retryable) {
             failureCount++;
+            refusalCount = failure.getCode().equals("unavailable") ? refusalCount + 1 : 0;
             logFailure(failure, isCertificateFailure);
         }
         return retryable;
+    }
+
+    /**
+     * Returns the healthy gateways of other sites if the next attempt should use one, and otherwise none. The gateways of a drained site
+     * are healthy, so a stream that only avoided {@code failed} would alternate between them.
+     */
+    List<Endpoint> listRemoteAlternatives(Endpoint failed) {
+        return refusalCount < REFUSALS_TO_LEAVE_SITE || failed.isRemote()
+                ? List.of()
+                : gateways.endpoints().stream()
+                        .filter(gateway -> gateway.isRemote() && gateway.isHealthy())
+                        .toList();
     }
 
     /** Returns the delay before the next attempt, and clears the retry hint. */
     long takeDelayMillis(CallswitchException failure, Endpoint failed, long connectingMillis) {
         // A retry hint describes one gateway, so the first failovers ignore it.
         boolean ignoresHint = (failureCount == 1 && gateways.hasHealthyAlternative(failed))
+                || (refusalCount == REFUSALS_TO_LEAVE_SITE
+                        && !listRemoteAlternatives(failed).isEmpty())
                 || (isShortAttempt() && failure.getCode().equals("unavailable"));
         long minDelayMillis = ignoresHint ? 0 : retryHintMillis;
         retryHintMillis = 0;

@@ -120,7 +120,9 @@ final class ResumingStream implements MessageConnection.Listener {
     }
 
     void connect() {
-        Endpoint selected = gateways.selectEndpoint(gateway);
+        List<Endpoint> remoteGateways = gateway == null ? List.of() : policy.listRemoteAlternatives(gateway);
+        Endpoint selected = (remoteGateways.isEmpty() ? gateways : EndpointGroup.createUniform(remoteGateways))
+                .selectEndpoint(gateway);
         gateway = selected;
         attemptCount++;
         attemptStartNanos = System.nanoTime();
