@@ -92,10 +92,7 @@ class CorrectionScenariosTest {
         CommandResult caller = originateCall("talk-6000");
         scenario.sendCommand(caller.getCallId(), "{'type':'dial','to':'100'}");
         runSeconds(1);
-        MessageInterceptor reportLoss = envelope -> !(envelope.message() instanceof TrunkMessage message)
-                || message.getProgressReportsCount() == 0
-                || !message.getSignalsList().isEmpty();
-        scenario.simulation.getNetwork().addInterceptor(reportLoss);
+        MessageInterceptor reportLoss = dropReports();
         runSeconds(1);
         scenario.sendCommand(caller.getCallId(), "{'type':'enqueue','queue':'sales'}");
         runSeconds(2);
@@ -131,6 +128,49 @@ class CorrectionScenariosTest {
     }
 
     @Test
+    void runsTransferOnceTheWaitForItsOtherSourceHasTimedOut() {
+        CommandResult caller = originateCall("100");
+        CommandResult agent = scenario.createCallOnOtherNode(caller.getCallId(), "");
+        dialManualAgent(agent);
+        runSeconds(4);
+        dropReports();
+        runSeconds(1);
+
+        scenario.sendCommand(
+                agent.getCallId(),
+                "{'type':'attended_transfer','other_call_id':'%s','drop_leg_ids':['%s']}"
+                        .formatted(caller.getCallId(), agent.getLegId()));
+        runSeconds(1);
+
+        assertThat(scenario.getEvents(EventType.CALL_JOINED)).hasSize(1);
+    }
+
+    @Test
+    void takesNoWatermarkFromWrongClockOfOfflineNode() {
+        CommandResult caller = originateCall("talk-3000");
+        List<SimulatedNode> nodes = scenario.cluster.getNodes();
+        SimulatedNode wrongNode = scenario.getOwner(caller.getCallId());
+        runSeconds(1);
+        nodes.forEach(node -> node.getMachine().crash());
+
+        wrongNode.getMachine().jumpWallClock(100 * SECOND_MICROS);
+        wrongNode.startIfStopped();
+        runSeconds(3);
+        scenario.simulation.getNetwork().isolate(TRUNK_ID);
+        wrongNode.getMachine().jumpWallClock(-100 * SECOND_MICROS);
+        nodes.forEach(SimulatedNode::startIfStopped);
+        runSeconds(20);
+
+        scenario.sendCommand(caller.getCallId(), "{'type':'hangup'}");
+        runSeconds(1);
+
+        assertThat(scenario.getEvents(EventType.LEG_HANGUP))
+                .singleElement()
+                .matches(event -> event.getBill().getEstimated());
+        scenario.simulation.getNetwork().heal();
+    }
+
+    @Test
     void correctsBillAfterItsCallHasExpired() {
         CommandResult call = originateCall("talk-10000");
         runSeconds(2);
@@ -162,6 +202,14 @@ class CorrectionScenariosTest {
 
         assertThat(recordRequests).isEmpty();
         assertThat(listBills(EventType.BILL_CORRECTED)).isEmpty();
+    }
+
+    private MessageInterceptor dropReports() {
+        MessageInterceptor reportLoss = envelope -> !(envelope.message() instanceof TrunkMessage message)
+                || message.getProgressReportsCount() == 0
+                || !message.getSignalsList().isEmpty();
+        scenario.simulation.getNetwork().addInterceptor(reportLoss);
+        return reportLoss;
     }
 
     private void restartNodesIf(boolean restarts) {

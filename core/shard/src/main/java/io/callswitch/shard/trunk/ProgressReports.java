@@ -1,5 +1,6 @@
 package io.callswitch.shard.trunk;
 
+import io.callswitch.protocol.ClusterView;
 import io.callswitch.protocol.proto.ProgressReport;
 import io.callswitch.protocol.proto.ProgressRequest;
 import io.callswitch.protocol.proto.TrunkMessage;
@@ -19,13 +20,14 @@ final class ProgressReports {
 
     private static final long RENEWAL_INTERVAL_MICROS = 800_000;
 
-    /** A repeated report counts from the time in its request, so it is void after a greater step of the cluster's clock. */
+    /** A report counts from the time in its request, so it is void after a greater step of the cluster's clock. */
     private static final long MAX_CLOCK_STEP_MICROS = 100_000;
 
     /** By this time after its start, a node has heard the clocks of the nodes that it can reach. */
     private static final long CLOCK_SAMPLING_MICROS = 500_000;
 
     private final String nodeId;
+    private final ClusterView cluster;
     private final long startedAtMicros;
     private final Scheduler scheduler;
     private final LeaderView replication;
@@ -39,12 +41,14 @@ final class ProgressReports {
     ProgressReports(
             Environment environment,
             int loopIndex,
+            ClusterView cluster,
             LeaderView replication,
             TrunkLinks links,
             TrunkEndpoint.Owners owners) {
         this.nodeId = environment.nodeId();
         this.scheduler = environment.scheduler();
         this.startedAtMicros = scheduler.getMonotonicMicros();
+        this.cluster = cluster;
         this.replication = replication;
         this.formats = environment.network().getFormats();
         this.links = links;
@@ -103,12 +107,17 @@ final class ProgressReports {
         }
         long timeMicros = replication.getClusterTimeMicros();
         long clockOffsetMicros = timeMicros - scheduler.getMonotonicMicros();
+        if ((request.getRepeatedReports() || instance.repeatsReports())
+                && Math.abs(clockOffsetMicros - request.getClockOffsetMicros()) > MAX_CLOCK_STEP_MICROS) {
+            instance.repeatedRequestAgeMicros = renewalAgeMicros;
+            return;
+        }
         if (request.getRepeatedReports()) {
-            if (Math.abs(clockOffsetMicros - request.getClockOffsetMicros()) > MAX_CLOCK_STEP_MICROS) {
-                instance.repeatedRequestAgeMicros = renewalAgeMicros;
-                return;
-            }
             instance.repeatedRequestAgeMicros = report.getRequestAgeMicros();
+        }
+        if (!cluster.isOnline()) {
+            // No majority has checked this node's clock, and a watermark that is too late would hide a hangup.
+            return;
         }
         instance.roundTripMicros = timeMicros - request.getTimeMicros() - report.getRequestAgeMicros();
         TrunkProgress.Builder builder = createProgress(trunk, instance, report, timeMicros, clockOffsetMicros);

@@ -80,7 +80,7 @@ public final class TrunkEndpoint {
         this.table = new TrunkTable(cluster, owners, this.statistics);
         this.links = new TrunkLinks(environment, replication);
         this.batches = new DirectiveBatches(environment.scheduler(), settings.resendMicros());
-        this.reports = new ProgressReports(environment, loopIndex, replication, links, owners);
+        this.reports = new ProgressReports(environment, loopIndex, cluster, replication, links, owners);
         this.announceTask = new CycleEndTask(
                 environment.scheduler(),
                 () -> table.streamInstances()

@@ -1,6 +1,7 @@
 package io.callswitch.shard.owner.signal;
 
 import io.callswitch.calls.Calls;
+import io.callswitch.calls.Commands;
 import io.callswitch.calls.WireCall;
 import io.callswitch.calls.WireLeg;
 import io.callswitch.calls.command.Digits;
@@ -94,8 +95,10 @@ public final class ReleaseWaits {
             // The last report cannot cover this command.
             wait.requestedInTick = false;
         }
-        if (wait != null && legs.isEmpty()) {
-            // The trunk has answered, so the next task gets a whole timeout.
+        if (wait != null
+                && legs.isEmpty()
+                && (!Commands.isJoin(command) || !call.getCallId().equals(addressed.getCallId()))) {
+            // The trunk has answered, so the next task gets a whole timeout. A join has yet to check its other source.
             wait.waitedMicros = 0;
             wait.signalStartMicrosByLegId.clear();
         }
