@@ -28,6 +28,9 @@ final class CallModel {
     /** The legs of the source of the split that created the call, which are peers of a leg that the split ends. */
     Collection<String> splitLegIds = List.of();
 
+    /** The legs that have hung up at the time of {@code previousHangup}. */
+    final List<String> lastEndedLegIds = new ArrayList<>(0);
+
     @Nullable
     Event previousHangup;
 

@@ -41,10 +41,14 @@ final class CorrectionRules {
      * @param releasedByPeer whether the leg is one that the hangup of its only peer releases
      */
     void applyHangup(CallModel call, Event hangup, boolean releasedByPeer) {
+        if (call.previousHangup != null && call.previousHangup.getTimeMicros() != hangup.getTimeMicros()) {
+            call.lastEndedLegIds.clear();
+        }
         if (hangup.data().estimated() || livePeers.findValue(hangup.legId()) != null) {
             addHangup(call, hangup, releasedByPeer);
         }
         call.previousHangup = hangup;
+        call.lastEndedLegIds.add(hangup.legId());
         if (!hangup.data().reason().equals("peer_hangup")) {
             call.causingHangup = hangup;
         }
@@ -100,7 +104,7 @@ final class CorrectionRules {
                 || legs.size() > MAX_REQUIRED_COUNT
                 || lostRecordLegIds.contains(leg.legId)
                 || leg.peers.stream().anyMatch(peer -> lostRecordLegIds.contains(peer.legId))
-                || leg.splitLegIds.stream().anyMatch(lostRecordLegIds::contains);
+                || leg.formerPeerIds.stream().anyMatch(lostRecordLegIds::contains);
     }
 
     synchronized void finish() {
@@ -143,7 +147,10 @@ final class CorrectionRules {
         }
         call.estimatedLegs.add(leg);
         leg.endsInJoinOrSplit = leg.aloneAtMicros == hangup.getTimeMicros();
-        leg.splitLegIds = hangup.data().reason().equals("blind_transfer") ? call.splitLegIds : List.of();
+        leg.formerPeerIds.addAll(call.lastEndedLegIds);
+        if (hangup.data().reason().equals("blind_transfer")) {
+            leg.formerPeerIds.addAll(call.splitLegIds);
+        }
         leg.releasingPeer = releasedByPeer && leg.peers.size() == 1 ? leg.peers.getFirst() : null;
         // A delayed hangup ends its peers at a later join, split or departure, which no record changes.
         long endMicros = Event.toMicros(hangup.data().endedAt());

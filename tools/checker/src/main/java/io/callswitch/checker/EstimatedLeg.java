@@ -3,7 +3,6 @@ package io.callswitch.checker;
 import static io.callswitch.checker.BillingClock.TOLERANCE_MICROS;
 
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.stream.LongStream;
@@ -16,8 +15,8 @@ final class EstimatedLeg {
     /** The other legs of the call of the hangup. */
     final List<EstimatedLeg> peers = new ArrayList<>(1);
 
-    /** If a blind transfer ended the leg, the legs of its source. */
-    Collection<String> splitLegIds = List.of();
+    /** The legs that the action of the hangup had already ended, or moved away by a blind transfer. */
+    final List<String> formerPeerIds = new ArrayList<>(0);
 
     @Nullable
     Event hangup;

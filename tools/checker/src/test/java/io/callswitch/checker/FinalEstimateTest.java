@@ -32,6 +32,20 @@ class FinalEstimateTest extends TimelineFixture {
         assertVerdict(valid, Rule.CORRECTION_MISSING);
     }
 
+    @ParameterizedTest
+    @CsvSource({"9,true", "7,false"})
+    void requiresCorrectionUnlessRecordOfLegInTheSameActionIsLost(int lostLegEndSecond, boolean valid) {
+        splitCall("['f','g']", "[]");
+        addEvent("leg.created {'leg_id':'h','time':@6,'data':{}}");
+        String hangup = "leg.hangup {'leg_id':'%s','time':@%d,'data':{'reason':'hangup','ended_at':@%2$d}}";
+        addEvent(hangup.formatted("g", lostLegEndSecond));
+        addEvent(hangup.formatted("h", 9));
+        endWithEstimate("hangup", 9, 8);
+        checker.recordLostRecords(List.of("g"));
+
+        assertVerdict(valid, Rule.CORRECTION_MISSING);
+    }
+
     /** Continues in the call G. */
     private void splitCall(String legIds, String otherLegIds) {
         addEvent("leg.answered {'leg_id':'f','signal_sequence':1,'time':@1,'data':{'occurred_at':@1}}");
