@@ -10,6 +10,7 @@ import io.callswitch.protocol.Health;
 import io.callswitch.protocol.proto.ClusterNode;
 import io.callswitch.protocol.proto.Event;
 import io.callswitch.protocol.proto.Role;
+import io.callswitch.testing.ExpectedFailure;
 import io.callswitch.testkit.Simulation;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -221,6 +222,20 @@ class StreamBalancerTest implements ClusterView {
         List.of("b", "c").forEach(nodeId -> simulation.getMachine(nodeId).setSaturated(false));
         runSeconds(5);
         assertThat(clients).noneMatch(client -> client.gatewayIndex == 0);
+    }
+
+    @Test
+    @ExpectedFailure(bug = "starved-gateways", message = "reconnects")
+    void closesNoStreamWhileTheOtherGatewaysAreTooStarvedToReport() {
+        NODE_IDS.forEach(nodeId -> simulation.getMachine(nodeId).setSaturated(true));
+        addClients(/* failsOver= */ true);
+        runSeconds(3);
+
+        List.of("b", "c").forEach(nodeId -> simulation.getMachine(nodeId).pause());
+        healthByNodeId.put("a", Health.DEGRADED);
+        runSeconds(5);
+
+        assertThat(reconnectCount).as("reconnects").isZero();
     }
 
     @Test
