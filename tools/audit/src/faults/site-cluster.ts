@@ -117,12 +117,13 @@ export class SiteCluster {
     for (const host of hosts) this.processes.get(host)?.kill(signal);
   }
 
+  /** Records a timeout as a failure and returns, so that the fault's effects are still recorded. */
   async waitUntilReady(nodes: Host[]): Promise<void> {
     for (const node of nodes) {
       await waitUntil(`the readiness of ${node.id}`, async () => {
         const url = `${this.getNode(node).url}/readyz`;
         return (await sendRequest("GET", url, { timeoutMs: 2000 }).catch(() => undefined))?.status === 200;
-      });
+      }).catch((error: unknown) => this.addRecord({ kind: "failure", detail: String(error) }));
     }
   }
 
