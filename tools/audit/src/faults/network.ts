@@ -17,6 +17,8 @@ export const DELAY_MS_BY_SITE = new Map([
   ["west", 21],
 ]);
 export const SUBNET_PREFIX = "10.78.0.";
+/** Large frames save CPU time in the delay lines. */
+const MTU = 9000;
 
 async function runScript(script: string): Promise<void> {
   await promisify(execFile)("bash", ["-ec", script]);
@@ -27,25 +29,21 @@ export async function createNetwork(hosts: Host[], directory: string): Promise<v
   if (Object.keys(networkInterfaces()).length > 0) throw new Error("Run this command under `unshare --net --mount`");
   await runScript(`mkdir -p /run/netns; mount -t tmpfs tmpfs /run/netns; ip link set lo up
     ip link add clients up type bridge; ip address add ${SUBNET_PREFIX}1/24 dev clients`);
+  const programPath = join(directory, "delay-line");
+  await promisify(execFile)("cc", ["-O2", "-o", programPath, join(import.meta.dirname, "delay-line.c")]);
   for (const [site, delayMs] of DELAY_MS_BY_SITE) {
+    const [inner, outer] = [`${site}-inner`, `${site}-outer`];
     await runScript(`ip link add ${site} up type bridge
-      ip tuntap add ${site}-inner mode tap; ip link set ${site}-inner master ${site} up txqueuelen 10000
-      ip tuntap add ${site}-outer mode tap; ip link set ${site}-outer master clients up txqueuelen 10000`);
-    // Both programs exit when this process closes their standard input.
-    const socketPath = join(directory, `${site}.vde`);
-    startFilter("vde_switch", ["--hub", "--tap", `${site}-inner`, "--sock", socketPath]);
-    await runScript(`until [[ -e ${socketPath}/ctl ]]; do sleep 0.1; done`);
-    startFilter("wirefilter", ["-v", `${socketPath}:tap://${site}-outer`, "-d", String(delayMs)]);
+      ip tuntap add ${inner} mode tap; ip link set ${inner} master ${site} up mtu ${MTU} txqueuelen 10000
+      ip tuntap add ${outer} mode tap; ip link set ${outer} master clients up mtu ${MTU} txqueuelen 10000`);
+    // A real link does not wait for the nodes' CPUs.
+    const child = spawn("nice", ["-n", "-20", programPath, inner, outer, String(delayMs)], { stdio: "inherit" });
+    process.once("exit", () => child.kill("SIGKILL"));
   }
   for (const { id, address, site } of hosts) {
-    await runScript(`ip netns add ${id}; ip link add ${id} master ${site} up type veth peer name eth0 netns ${id}
+    await runScript(`ip netns add ${id}; ip link add ${id} master ${site} up mtu ${MTU} type veth peer name eth0 mtu ${MTU} netns ${id}
       ip -n ${id} address add ${address}/24 dev eth0; ip -n ${id} link set eth0 up; ip -n ${id} link set lo up`);
   }
-}
-
-function startFilter(command: string, args: string[]): void {
-  const child = spawn(command, args, { stdio: ["pipe", "ignore", "inherit"] });
-  process.once("exit", () => child.kill("SIGKILL"));
 }
 
 let tableCount = 0;
