@@ -5,7 +5,7 @@ import type { FaultRecord, Recorder } from "../history.js";
 import type { Random } from "../recorder/random.js";
 import { waitUntil } from "../wait.js";
 import { dropPackets, type Host } from "./network.js";
-import { type SiteCluster, SITES, TRUNK_TIMEOUT_MS } from "./site-cluster.js";
+import { LOST_NODE_TIMEOUT_MS, type SiteCluster, SITES, TRUNK_TIMEOUT_MS } from "./site-cluster.js";
 
 /** What a fault permits or requires of the cluster. */
 type Effects = Omit<FaultRecord, "kind" | "name" | "hostIds" | "startMs" | "endMs">;
@@ -30,6 +30,7 @@ export class FaultInjector {
   ) {
     const drawNode = () => [random.drawElement(random.drawElement([cluster.switches, cluster.gateways]))];
     const drawTwoNodes = () => [...new Set([...drawNode(), ...drawNode()])];
+    const drawSwitch = () => [random.drawElement(cluster.switches)];
     const drawInstance = () => [random.drawElement(cluster.instances)];
     const drawSite = (hosts = cluster.nodes) => {
       const site = random.drawElement(SITES);
@@ -43,6 +44,7 @@ export class FaultInjector {
       isolate_node: define(drawNode, (hosts) => this.isolateHosts(hosts)),
       cut_node_one_way: define(drawNode, (hosts) => this.cutOneWay(hosts)),
       drain_node: define(drawNode, (hosts) => this.drainHosts(hosts, `nodes/${hosts[0]!.id}`)),
+      lose_switch: define(drawSwitch, (hosts) => this.killHosts(hosts, LOST_NODE_TIMEOUT_MS + 10_000)),
       empty_disk: define(drawNode, (hosts) => this.eraseDisks(hosts)),
       old_disk: define(drawNode, (hosts) => this.restoreOldDisk(hosts[0]!)),
       rebuild_sequencers: define(

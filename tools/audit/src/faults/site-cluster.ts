@@ -13,6 +13,7 @@ import { createNetwork, DELAY_MS_BY_SITE, type Host, SUBNET_PREFIX } from "./net
 export const SITES = [...DELAY_MS_BY_SITE.keys()];
 export const TRUNK_NAME = "audit-carrier";
 export const TRUNK_TIMEOUT_MS = 20_000;
+export const LOST_NODE_TIMEOUT_MS = 15_000;
 
 function createHosts(prefix: string, countPerSite: number, firstAddress: number): Host[] {
   return Array.from({ length: countPerSite * SITES.length }, (_, index) => ({
@@ -49,6 +50,7 @@ export class SiteCluster {
       `--gateway-hosts=${listAddresses(this.gateways)}`,
       ...SITES.map((site) => `--site=${site}=${listAddresses(this.nodes.filter((node) => node.site === site))}`),
       `--set=cluster_settings.trunk_timeout=${TRUNK_TIMEOUT_MS}ms`,
+      `--set=cluster_settings.lost_node_timeout=${LOST_NODE_TIMEOUT_MS}ms`,
       ...initOptions,
     );
     this.file = JSON.parse(readFileSync(join(this.directory, "cluster.json"), "utf8")) as ClusterFile;
