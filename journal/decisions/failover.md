@@ -133,7 +133,7 @@ No timer runs: a closed connection marks its peer as unreachable at once. These 
 | The first actions are committed | 147-157 | Routing, and one round |
 | The worst action is delivered | 188-205 | It was scheduled about 20 ms before the kill, and transfers take further commits |
 
-At a commit of 3 ms, the stages after the sockets' close would need about 25 ms. Samples of a survivor's core thread in those 130 ms were flat: 20-30% in its poller, 6% or less in linking, and no other method over 5%.
+At a commit of 3 ms, the stages after the sockets' close would need about 25 ms. Samples of a survivor's core thread in those 130 ms were flat: 11-25% in its poller, 6% or less in linking, and no other method over 5%.
 
 **Wrong guess: that a warm-up with failovers would shorten it.** The warm-up was given three nodes with 96 shards, which crashed in turn under commands. One run each:
 
@@ -143,7 +143,7 @@ At a commit of 3 ms, the stages after the sockets' close would need about 25 ms.
 | The cache's training, 6 | 191 | 436 | 545 | 5.2, 5.3 |
 | That, and each node's warm-up, 3 | 205 | 410 | 528 | 5.3, 5.8 |
 
-Only the isolation's takeover was faster, with 40 ms from the pre-votes to the first commits instead of 63-66. That did not pay for two more nodes' memory and seconds more of every start, so it was dropped.
+Only the isolation's takeover was faster, with 25 ms from the pre-votes to the first commits instead of 63-66. That did not pay for two more nodes' memory and seconds more of every start, so it was dropped.
 The same stages take 105 ms after a kill, with or without that warm-up. So cold code explains at most a part. The kernel's release of the dead process's memory is a suspect, but was not isolated.
 
 The feed leader's pause has the least margin. The feed has a leader after 314 ms and the SDK leaves after 366. Its 100 streams are open after about 480, and catching up takes the rest.
