@@ -55,6 +55,7 @@ the code and names the tests of its time; [the manual](../README.md#documentatio
 [request-routing](decisions/request-routing.md),
 [owner-routing](decisions/owner-routing.md),
 [routing-creations](decisions/routing-creations.md),
+[surges-with-no-idle-cpu](decisions/surges-with-no-idle-cpu.md),
 [backpressure-and-floors](decisions/backpressure-and-floors.md),
 [tenant-limits](decisions/tenant-limits.md),
 [admission-at-owners](decisions/admission-at-owners.md),

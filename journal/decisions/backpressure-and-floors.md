@@ -1,5 +1,7 @@
 # Backpressure and floors
 
+[Surges with no idle CPU](surges-with-no-idle-cpu.md) has since changed the floors of tenants and the allowance for long rounds.
+
 **Problem.** [Admission at each owner](admission-at-owners.md) refused single commands of a pipeline, which later ones then overtook. It also refused new calls after failovers and at high rates
 that the cluster could carry, and `overload` held its limits in one of five runs.
 

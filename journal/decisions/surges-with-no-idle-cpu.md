@@ -1,0 +1,48 @@
+# Surges on a machine with no idle CPU
+
+**Problem.** `noisy-tenant` had a p99 of 1.1 and 14.8 s, refused the other tenant, and once had 390 elections. `overload` had no margin, and less capacity than 0.3.0. In both, six servers share 4 cores, of which the peak alone takes 3.4.
+
+**Method.** Each shard loop logged its delay and rates every 100 ms, a script read each thread's CPU time every second, and some runs had `-Xlog:deoptimization=debug`. Three clusters ran at once on a 32-core machine.
+Each row below is one run with a surge of 17 s unless it says otherwise. Equal runs differ by about 15%, and the cluster on the last cores was usually the fastest.
+
+## Causes
+
+| Cause | Evidence | Change |
+| --- | --- | --- |
+| The first call of a tenant and the first refusals discard compiled code | 440 uncommon traps and 1,000 discarded methods in 3 s, among them `RequestRouter.handleReply` and `HashMap.merge`. The compilers took 1.8 cores, and commits 166 ms. | See [the compilers](#the-compilers) |
+| A node took its wait for a CPU for load | It moved its loops to threads, and its rounds to 12 and 24 ms. That added hand-offs and latency, and no CPU. | A node stays on its event loop, at 6 ms, while its own and the idle CPUs are under 1.6. Gateways then use no helper threads. |
+| The surge was parsed and forwarded for 0.5 s before the entry nodes refused it | Owners refused 10,000 calls in the first second | With no idle CPU, a queue that no stall explains gets the short timeout at once: 3,000 to 9,000 |
+| The *first* tenant with a queue lost its floor | By the code and in the simulation, that can be one that a stall has delayed. Its reservation also covered only 0.5 s of such a stall. | The tenant with the longest queue against its baseline loses its floor, and the others get a burst of 2 s |
+
+The last change was in every run here. None refused a call of the other tenant or had an election, so the collapse itself was not seen again, and its cause is inferred.
+
+## Threads and rounds
+
+`overload`, before the other changes:
+
+| Threads for the loops; longest round, ms | p99, ms | From 3 s | Lowest; highest events/s |
+| --- | --- | --- | --- |
+| 4; 24, with a profiler | 189 | 185 | 34,000; 39,000 |
+| 4; 24, with a limit that rises at most twofold | 179 | 181 | 42,700; 47,800 |
+| 4; 12 | 239 | 227 | 37,100; 43,300 |
+| 1; 12 | 227 | 162 | 40,300; 42,100 |
+| None; 12 | 190 | 191 | 42,400; 47,200 |
+| **None; 6** | **135** | 123 | 38,900; 48,700 |
+
+Long rounds now occur only on machines with idle CPUs. So admission subtracts 1.7 instead of 0.8 times a round's added length, which 200,000 events/s need.
+
+| Signal of a CPU shortage | Why not |
+| --- | --- |
+| A thread's CPU time against its busy time | About 0.7 in the overload and 0.8 before it |
+| Its time in the run queue | It is as high at 200,000 events/s, where threads do help |
+| Idle CPUs alone | A node that fills its own machine would leave its threads, and lose most of its capacity |
+
+## The compilers
+
+## Wrong guesses
+
+| Guess | Finding |
+| --- | --- |
+| Refusals cost 20 µs each | At 20,000 a second, parsing all messages was 6% of the `core` threads. The rate is about a tenth lower than in `overload`. |
+| A lower target gives margin | With 8 ms instead of 12, the median fell from 54 to 42 ms and the p99 only from 209 to 207, for 7% of the capacity. The first second and the collectors make the p99. |
+| The SDKs' retries multiply the surge | The workload's callers give up, and a retry waits for `Retry-After` and for the retry budget. Nothing was changed. |
