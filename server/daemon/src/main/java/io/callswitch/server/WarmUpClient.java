@@ -99,7 +99,7 @@ final class WarmUpClient implements AutoCloseable {
         http.shutdownNow();
     }
 
-    private static <T> T awaitResult(CompletableFuture<T> future) {
+    static <T> T awaitResult(CompletableFuture<T> future) {
         return future.orTimeout(TIMEOUT.toMillis(), TimeUnit.MILLISECONDS).join();
     }
 

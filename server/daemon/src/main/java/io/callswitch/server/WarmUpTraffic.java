@@ -10,6 +10,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Gatherers;
 import tools.jackson.databind.JsonNode;
@@ -50,7 +51,10 @@ final class WarmUpTraffic {
 
     private final Map<Integer, CompletableFuture<JsonNode>> pendingReplies = new ConcurrentHashMap<>();
     private final WarmUpClient client;
-    private final WebSocket commandSocket;
+    /** Completes with the first refusal of a new call. */
+    private final CompletableFuture<JsonNode> refusal = new CompletableFuture<>();
+
+    private WebSocket commandSocket;
     private int nextMessageId;
     /** The offset before the feed's first event. */
     private long startOffset = Long.MAX_VALUE;
@@ -65,14 +69,14 @@ final class WarmUpTraffic {
         this.client = client;
         // Unlike an upgrade, this request is resent until the node can check tokens.
         client.sendRequest("GET", "/v1/cluster", Map.of());
-        commandSocket = client.openWebSocket(
-                "/v1/commands",
-                reply -> Objects.requireNonNull(
-                                pendingReplies.remove(reply.path("id").asInt()))
-                        .complete(reply));
+        commandSocket = client.openWebSocket("/v1/commands", this::handleReply);
     }
 
     void sendTraffic(boolean withConsumers) {
+        client.sendRequest("PUT", "/v1/tenants/full", Map.of("max_calls", 0));
+        client.sendRequest("PUT", "/v1/tenants/open", Map.of("max_calls", 1_000_000));
+        WebSocket refusedSocket = openTenantSocket("full", refusal::complete);
+        List<WebSocket> sockets = List.of(commandSocket, openTenantSocket("open", this::handleReply));
         long startNanos = System.nanoTime();
         for (int iteration = 0;
                 iteration < ITERATION_COUNT && System.nanoTime() - startNanos < TIMEOUT_NANOS;
@@ -84,11 +88,28 @@ final class WarmUpTraffic {
             if (withConsumers) {
                 startConsumers();
             }
+            for (int id = 0; id < CALLS_PER_ITERATION; id++) {
+                client.sendMessage(refusedSocket, Map.of("id", id, "command", completeCommand(CREATION)));
+            }
+            commandSocket = sockets.get(iteration % sockets.size());
             runCalls();
             // Their first runs link much code, and invalidate compiled code that the calls share.
             client.discardResponse("/metrics");
             client.discardResponse("/v1/shards");
         }
+        JsonNode reply = WarmUpClient.awaitResult(refusal);
+        if (reply.path("status").asInt() != 429) {
+            throw new IllegalStateException("A warm-up call of a tenant with max_calls 0 was not refused: " + reply);
+        }
+    }
+
+    /** The first call of a tenant and the first refusal would otherwise link and compile their code during a surge. */
+    private WebSocket openTenantSocket(String tenant, Consumer<JsonNode> replyHandler) {
+        return client.openWebSocket("/v1/commands?tenant=" + tenant, replyHandler);
+    }
+
+    private void handleReply(JsonNode reply) {
+        Objects.requireNonNull(pendingReplies.remove(reply.path("id").asInt())).complete(reply);
     }
 
     /** Each stream supersedes that of the previous iteration, and catches up on the events that it left unacknowledged. */
