@@ -14,7 +14,7 @@ Each row below is one run with a surge of 17 s unless it says otherwise. Equal r
 | The surge was parsed and forwarded for 0.5 s before the entry nodes refused it | Owners refused 10,000 calls in the first second | With no idle CPU, a queue that no stall explains gets the short timeout at once: 3,000 to 9,000 |
 | The *first* tenant with a queue lost its floor | By the code and in the simulation, that can be one that a stall has delayed. Its reservation also covered only 0.5 s of such a stall. | The tenant with the longest queue against its baseline loses its floor, and the others get a burst of 2 s |
 
-The last change was in every run here. None refused a call of the other tenant or had an election, so the collapse itself was not seen again, and its cause is inferred.
+The last change was in every run here. On hosts that withheld little CPU time, none refused a call of the other tenant, and no finished run had an election. So the collapse itself was not seen again, and its cause is inferred.
 
 ## Threads and rounds
 
@@ -38,6 +38,22 @@ Long rounds now occur only on machines with idle CPUs. So admission subtracts 1.
 | Idle CPUs alone | A node that fills its own machine would leave its threads, and lose most of its capacity |
 
 ## The compilers
+
+`noisy-tenant`, with the other changes. The first two columns are of the surge's first second.
+
+| Variant | Compilers, cores | p99, ms | p99 of the run, ms |
+| --- | --- | --- | --- |
+| The JVM's speculation as it was | 1.3 | 399 | 268 |
+| No speculation on untaken branches and types, with a profiler | 1.0 | 351 | 227 |
+| The same with no profiler, for 40 s | 1.1 | 384 | 209 |
+| Also compilers at nice 10 | 0.8 | 196 | 180 |
+| A host that withheld a quarter of its CPU time: a warm-up with tenants and refusals, with speculation | 1.1; 0.8 | 703; 485 | Void |
+| The same host: **that warm-up, and no speculation** | 0.6 | 255 | Void |
+
+Without speculation, 440 traps became 47. **It costs CPU time all the time**: about 4% in [an earlier comparison](node-jvm-data-path.md), and up to a tenth of the `core` threads in these runs.
+The warm-up alone leaves 200 traps, because its one node forwards and replicates nothing. On that host, one run with speculation refused 1,570 calls of the other tenant.
+
+The lower priority is not shipped. It needs `-XX:ThreadPriorityPolicy=1`, which raises other threads' priorities for root, and a compiler that waits for a CPU can delay a safepoint. On the withholding host it showed no gain.
 
 ## Wrong guesses
 
