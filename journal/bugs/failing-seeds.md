@@ -36,10 +36,11 @@ Of 2,500 later seeds, one failed in the checker: it required a correction where 
 | A phone's record is 241 s ahead | 710940 at db3773e3 | Two restarted nodes sent their wrong clocks to a trunk before they had heard any other. Slow clocks would have shortened bills. | A node polls no trunk in its first 500 ms. |
 | A correction ends after its leg's release | 720889 at 135b26be | The replay ended a lost leg with no phone at time 0, which the timers read as no limit. A later ring deadline then released its peer. | That leg stays until the action. |
 
-Most failures need a trunk's fault, so 12,000 more seeds ran at 0a456367 with only the trunk's faults, one-way cuts, pauses, crashes and clock jumps (`SeedRun.runSeed(seed, faultTypes)`).
+Most failures need a trunk's fault, so about 25,000 more seeds ran from 0a456367 on, with only the trunk's faults, one-way cuts, pauses, crashes and clock jumps (`SeedRun.runSeed(seed, faultTypes)`).
 
 | Failure | Seed | Cause | Fix |
 | --- | --- | --- | --- |
 | An exact bill is 1.1 s too long | 803820 | A node with a wrong clock reached no other, and kept a watermark from that clock until it became an owner. | An offline node takes no watermark, and a step of the clock voids any report in transit. |
 | An `attended_transfer` never gets a result | 804217, 807616 | Each run checked the addressed call first, which restarted the timeout of the wait for the other source. | Only the last check of a join restarts it. |
 | A correction is missing | 808633 | The checker: a leg that the same action had ended lost its record, which makes the estimate final. | It counts those legs. |
+| A correction is missing | 837224, 838345 at 10eb4a65 | The simulation: an instance handed off a peer whose record an estimate awaited, and exited. That peer had been split off, or had no phone yet. | It reports those records as lost too. The estimate stays final, as the manual says. |

@@ -41,6 +41,9 @@ final class PhoneRecorder implements TrunkClient.Listener {
     /** An instance has taken these legs without their phones' state, so no record of them is complete. */
     private final Set<String> takenLegIds = new HashSet<>();
 
+    /** The legs whose records an estimate may await. */
+    private final Set<String> awaitedLegIds = new HashSet<>();
+
     /** A cut can keep these from ever being sent, but a corrected bill counts them. */
     private final Map<String, List<Signal>> scriptedSignalsByLegId = new HashMap<>();
 
@@ -85,6 +88,23 @@ final class PhoneRecorder implements TrunkClient.Listener {
         scriptedSignalsByLegId
                 .computeIfAbsent(signal.getLegId(), _ -> new ArrayList<>())
                 .add(signal);
+    }
+
+    void addAwaitedLegs(Set<String> legIds) {
+        awaitedLegIds.addAll(legIds);
+    }
+
+    void recordExit(TrunkClient instance) {
+        checker.recordLostRecords(
+                awaitedLegIds.stream().filter(instance::knowsLeg).toList());
+    }
+
+    /** An instance that hands a leg off is about to exit, and the request for the leg's record does not move with it. */
+    @Override
+    public void onLegLost(TrunkLeg leg) {
+        if (awaitedLegIds.contains(leg.getLegId())) {
+            checker.recordLostRecords(List.of(leg.getLegId()));
+        }
     }
 
     void markTaken(String legId) {

@@ -4,7 +4,7 @@ import io.callswitch.phones.PhoneSimulator;
 import io.callswitch.protocol.Trunks;
 import io.callswitch.protocol.proto.Event;
 import io.callswitch.protocol.proto.EventType;
-import io.callswitch.protocol.proto.Leg;
+import io.callswitch.protocol.proto.RelatedCall;
 import io.callswitch.protocol.proto.Role;
 import io.callswitch.protocol.proto.Signal;
 import io.callswitch.simulation.cluster.SimulatedCluster;
@@ -33,8 +33,9 @@ public final class SimulatedPhones {
     private final PhoneRecorder recorder;
     private final List<Instance> instances = new ArrayList<>();
     private final List<String> endedLegIds = new ArrayList<>();
-    /** The legs whose records an estimate may await from an instance. A later handoff does not move that request. */
-    private final Map<Instance, Set<String>> awaitedLegIdsByInstance = new HashMap<>();
+
+    /** The legs that each call has had, or that its split has moved elsewhere. */
+    private final Map<String, Set<String>> legIdsByCallId = new HashMap<>();
 
     private int machineCount;
     private boolean hasLostRecords;
@@ -123,8 +124,7 @@ public final class SimulatedPhones {
             hasLostRecords = true;
             recordLostRecords(Stream.concat(
                     endedLegIds.stream(), instance.getTrunk().getLegs().stream().map(TrunkLeg::getLegId)));
-            cluster.getChecker()
-                    .recordLostRecords(List.copyOf(awaitedLegIdsByInstance.getOrDefault(instance, Set.of())));
+            recorder.recordExit(instance.getTrunk());
             if (closesConnections) {
                 instance.machine().crash();
             } else {
@@ -174,11 +174,12 @@ public final class SimulatedPhones {
 
     /** Until an instance has exited or was overruled, even a leg that reached none of them can be corrected. */
     private void observeEvent(Event event) {
+        trackLegs(event);
         if (event.getType() == EventType.LEG_HANGUP
                 && !event.getBill().getLeg().getTrunk().equals(Trunks.MANUAL)) {
             endedLegIds.add(event.getLegId());
             if (event.getBill().getEstimated()) {
-                recordAwaitedLegs(event.getCallId());
+                recorder.addAwaitedLegs(obtainLegIds(event.getCallId()));
             }
             if (hasLostRecords) {
                 recordLostRecords(Stream.of(event.getLegId()));
@@ -186,17 +187,18 @@ public final class SimulatedPhones {
         }
     }
 
-    private void recordAwaitedLegs(String callId) {
-        List<String> legIds = cluster.getHistory().getLiveCalls().stream()
-                .filter(call -> call.getCallId().equals(callId))
-                .flatMap(call -> call.getLegsList().stream())
-                .map(Leg::getLegId)
-                .toList();
-        for (Instance instance : instances) {
-            legIds.stream()
-                    .filter(legId -> instance.getTrunk().getLeg(legId) != null)
-                    .forEach(awaitedLegIdsByInstance.computeIfAbsent(instance, _ -> new LinkedHashSet<>())::add);
+    private void trackLegs(Event event) {
+        if (event.getType() == EventType.CALL_CREATED || event.getType() == EventType.LEG_CREATED) {
+            obtainLegIds(event.getCallId()).add(event.getLegId());
         }
+        for (RelatedCall target : event.getTargetsList()) {
+            event.getTargetsList()
+                    .forEach(sibling -> obtainLegIds(target.getCallId()).addAll(sibling.getLegIdsList()));
+        }
+    }
+
+    private Set<String> obtainLegIds(String callId) {
+        return legIdsByCallId.computeIfAbsent(callId, _ -> new LinkedHashSet<>());
     }
 
     /** Tells the checker which of {@code legIds} no running instance knows. */
