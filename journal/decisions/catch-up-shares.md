@@ -20,6 +20,9 @@ Three backlogs did not drain as they should:
 
 The thread renders any page that no helper has reached, so a gateway with no free core is as fast as before, and the simulation needs no threads.
 
+With all three, `short-lag` took 0.61, 0.84 and 0.69 s on 14 cores, and 0.73 s on 12. Only the first change can act on it, since its feed is slow and its sweep fast. No run of the old code shared a host with these.
+The goal of 0.2 s is missed. The stream's 75,000 events cost about 0.25 s by the cost model, and it connects together with 300 others. The rest was not traced.
+
 ## An unfiltered stream at 250,000 events/s
 
 One gateway had 8 of 32 virtual AMD EPYC cores, 60 compressed streams by queue, and a compressed unfiltered one whose consumer had a thread of its own. That consumer stopped for 5 s.
@@ -32,7 +35,10 @@ The publishers were those of `bench feed`. There was no TLS, no event was checke
 
 By the live stream's profile, an event takes about 3 µs to render and compress on this processor. So the limit is near 1.3 million events/s, for the thread and three helpers.
 
-**So a gateway with free cores was never the limit.** It read three times as fast as the feed even before. Where such streams lagged, their gateway's or their consumer's machine was short of CPU time.
+**So a gateway with free cores was never the limit.** It read three times as fast as the feed even before. The lags were seen on machines that were short of CPU time.
+
+On one 32-core machine with these changes and a cheaper generator, `shift-change --scale 7` held its p99, where unfiltered streams had lagged for 25 s. **`--scale 8` still fails.** Each gateway's 100 streams are then on one
+delivery thread, which is runnable 90% of the time, and its lagging streams get about 135,000 events/s. Their framing and `send` remain on that thread. Moving a lagging unfiltered stream to an idle thread is the next step.
 
 ## Wrong guesses
 
@@ -51,6 +57,9 @@ By the live stream's profile, an event takes about 3 µs to render and compress 
 
 On separate machines the same outage took 5.7 s. By that run's timeline, the last stream was an unfiltered one that never exceeded 113,000 events/s, or 70 MB/s, and the filtered ones were live 2 s before it.
 The workload sends 250 MB/s, which was 50 for each of five gateways. To drain 10 s within 5, a link must carry three times its usual traffic, and those links [carry about 150 MB/s](stream-compression.md).
-So that set-up has no margin even with servers that take no time. This is a calculation: the links' traffic was not recorded.
+So that set-up has no margin even with servers that take no time. Later runs agree. Five gateways sent 162-214 MB/s each after the repair, and the generators' streams were live after 2.7-5.1 s, or 7.6 s on one that
+lost 44% of its CPU time. With eight gateways, runs took 3.8 and 3.6 s with ten generators, and 5.4 s with eight, of which the last had two unfiltered streams.
+
+Three runs of `backlog` on 18 cores, beside another workload, took 3.8, 3.0 and 3.9 s, as before these changes. The goal of 2 s would need fewer bytes to each consumer, or faster consumers.
 
 Not built: on a network that drops packets silently, a dialer sends one connection request in 1.25-1.5 s. Overlapping attempts would save up to a second there, and nothing in these runs.
