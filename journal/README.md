@@ -13,6 +13,7 @@ the code and names the tests of its time; [the manual](../README.md#documentatio
 [scale](decisions/scale.md),
 [separate-machines](decisions/separate-machines.md),
 [ten-times-the-size](decisions/ten-times-the-size.md),
+[outsourcer-collapse](decisions/outsourcer-collapse.md),
 [starved-hosts](decisions/starved-hosts.md),
 [ablations](decisions/ablations.md),
 [peer-tuning](decisions/peer-tuning.md),

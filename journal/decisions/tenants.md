@@ -18,7 +18,7 @@ and with unknown ones, requires equal responses, and fails on an operation that 
 | --- | --- | --- |
 | A forgotten call has no tenant, and was 410. Polling a foreign id would show 404 turning into 410, 15 minutes after that call ended. | 404 for foreign, forgotten and unknown ids. A UUIDv7 that is old enough to have run gets 410 for all three. A late retry with another kind of id loses its 410. | The tenant in the call id, which changes a public format. 410 for every foreign id, which differs from an unknown one. |
 | A deleted tenant's events and subscriptions remain | Its id stays reserved | Deleting its data: events are in shared segments |
-| A trunk changes its tenant | Only from `default`, or to `*` | "While it has no legs", which was built first. A tester's leg that waited for an instance was then dialed by the new tenant's trunk. A fallback could do the same. |
+| A trunk changes its tenant | Only from `default`, or to `*` | "While it has no legs", which was built first. In a test, a leg that waited for an instance was then dialed by the new tenant's trunk. A fallback could do the same. |
 | One tenant's events expire another's | The sum of `max_event_bytes_per_second` bounds the rate, and the status warns if that sum does not fit the size cap | A limit derived from the cap, which would refuse calls because a disk is small. Retention by tenant, which needs segments by tenant or their rewriting. |
 | Shares of memory, connections and subscriptions were by application, so four applications of one tenant took everything | A tenant also holds at most eight times what is free | Counting a tenant as one application, which lets one of its applications exclude the others |
 
