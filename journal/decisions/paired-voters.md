@@ -13,3 +13,7 @@ in the 300 ms before it notices that the learner's site is gone. One seed in 20,
 Only the last was built. `MembershipChanger` has the safety argument. A configuration with no pair costs one more branch per commit, which was not measured.
 
 **What remains.** A node that restarts during the move still needs answers from three of the four voters. The rebuild of an empty disk removes the old voter first, because a node never has two votes.
+A review (a model) found two more, both only while a pair exists:
+
+- `recover --moved` on copies from that moment counts three of four voters as the majority in its check for outdated copies, although two can elect. The witness check still applies.
+- If both of the pair are lost for good, and the goal changes to a third node before the removal is proposed, the pair cannot dissolve. The group serves on its other two voters, and is not repaired.

@@ -206,6 +206,7 @@ export function registerCommandTests(api: Application): void {
         }),
       ),
     );
+    assert.equal(replies.find((reply) => reply.body.sequence === undefined)?.body, undefined);
     assert.deepEqual(
       replies.map((reply) => reply.body.sequence),
       sequences,
