@@ -5,6 +5,7 @@ the code and names the tests of its time; [the manual](../README.md#documentatio
 
 ## Where the time goes
 
+[profile-of-0.4.0](decisions/profile-of-0.4.0.md),
 [profile-of-one-machine](decisions/profile-of-one-machine.md),
 [profile-of-0.3.0](decisions/profile-of-0.3.0.md),
 [baseline](decisions/baseline.md),

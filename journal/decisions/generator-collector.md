@@ -21,3 +21,18 @@ In every run, unfiltered streams lagged for a reason in the gateways. They get t
 
 G1 was [rejected before](profile-of-one-machine.md#the-generators-collector) for its pauses. They were 39-50 ms here, twice a second, and they count in the measured latency. That is the smaller error beside a p99 of over 100 ms.
 So a process that offers more than four times the peak uses G1. Below that, Shenandoah stays: at 25,000 events/s it rarely runs, and one pause of G1 would exceed the p99.
+
+## The young generation's size
+
+These runs have default nodes, of later builds. Each row is one run.
+
+| Scale | Young generation, MiB | Pauses, ms | Collector, cores | Result |
+| --- | --- | --- | --- | --- |
+| 7 | 400 | 27-74, median 34 | 0.9-1.0 | A p99 of 127 ms. The generator was 40 ms late at p99. |
+| 8 | 400 | 61-90 | 1.8-4.7 | All ten unfiltered streams lag. The host withheld up to a core. |
+| 8 | 160 | 25-50 | 2.0-6.6 | The same |
+| 8 | 160, with shorter mixed collections | Not logged | 2.3-6.2 | The same |
+
+**No size makes 200,000 events/s hold, and a pause is not harmless**: an unfiltered stream gets 4.7 MB in 35 ms, which is about what its socket holds. Once every unfiltered stream lags, the checker
+keeps each command and signal until its event arrives. More then survives each collection, the pauses double, and the old generation fills within a minute.
+G1 was not compared with Shenandoah at scale 7 on one build, so its own share of that run's result is not known.

@@ -1,9 +1,11 @@
 # Where the time goes on one machine in 0.4.0
 
+These are earlier builds of the release. [A later entry](profile-of-0.4.0.md) has the final code.
+
 `shift-change` on 32-core AMD EPYC virtual machines, with three switch nodes, three gateways and the generator. The hosts were shared, and withheld up to two cores, so only figures of one run or of alternating runs compare.
 The [hardware limit](profile-of-0.3.0.md) of one event is still about 1 ms.
 
-## The final code
+## The last of those builds
 
 `5b2a2e03`, on a host that withheld at most 3 s in each run at 25,000 events/s. `d35961cd` is the code before tenants, redaction, leg commands and the last changes of admission and delivery.
 The runs were in the order of the columns, for 12 s each, with no violation. Kafka ran after the second, with its clients pinned like the generator: a p50 of 6.2 ms and a p99 of 17.2, on 1.37 cores.
