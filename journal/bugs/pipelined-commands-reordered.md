@@ -5,3 +5,4 @@
 - **Fix:** `OriginFences`. After one returned attempt, the node returns all of that router's for the shard until it has confirmed a probe.
 - **Remains:** A command that gets an error and is retried runs after the later ones, as does one whose message was lost.
 - **Tests:** `OwnershipTest.keepsOrderOfRequestsThatArriveAfterBriefPauseOfService` and `AdmissionTest.keepsOrderOfWaitingCommandsWhenOwnerStopsServingBriefly`, which both failed before.
+- **Open, and not reproduced:** On a starved host, the last 575 of 1,200 pipelined commands once got errors, in order. The likely cause is that `RequestRouter` counts its offline timeout from a request's start, so one that has waited 1.7 s for admission fails as soon as it is returned. The fence now returns the whole queue at once.
