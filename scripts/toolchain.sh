@@ -56,8 +56,7 @@ print_generator_options() {
   fi
   if ((scale > 4 * partition_count)); then
     # A concurrent cycle would slow the checker for seconds, which adds more latency than short pauses. See journal/decisions/generator-collector.md.
-    collector="G1GC -Xmn160m -XX:MaxTenuringThreshold=0 -XX:InitiatingHeapOccupancyPercent=60"
-    collector+=" -XX:MaxGCPauseMillis=25 -XX:G1MixedGCCountTarget=128"
+    collector="G1GC -Xmn400m -XX:MaxTenuringThreshold=0 -XX:InitiatingHeapOccupancyPercent=70"
     collector+=" -XX:ParallelGCThreads=$(((core_count + 1) / 2)) -XX:ConcGCThreads=$(((core_count + 15) / 16))"
   elif [[ $(<"$JAVA_HOME/release") == *'IMPLEMENTOR="Oracle'* ]]; then
     collector=ZGC # Oracle's builds have no Shenandoah.
