@@ -44,3 +44,6 @@ Most failures need a trunk's fault, so about 25,000 more seeds ran from 0a456367
 | An `attended_transfer` never gets a result | 804217, 807616 | Each run checked the addressed call first, which restarted the timeout of the wait for the other source. | Only the last check of a join restarts it. |
 | A correction is missing | 808633 | The checker: a leg that the same action had ended lost its record, which makes the estimate final. | It counts those legs. |
 | A correction is missing | 837224, 838345 at 10eb4a65 | The simulation: an instance handed off a peer whose record an estimate awaited, and exited. That peer had been split off, or had no phone yet. | It reports those records as lost too. The estimate stays final, as the manual says. |
+
+One of the seeds 600000 to 619999 failed at 78e96213. In 613533, an instance was cut off while two of its three switch nodes were replaced, and the lasting fault then hit the third.
+No trunk can reach nodes whose addresses it never got, so the test required the impossible. The lasting faults now start once each instance knows a majority of the switch nodes, which it must learn within the usual minute.

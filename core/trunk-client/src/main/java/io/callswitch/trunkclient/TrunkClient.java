@@ -88,6 +88,10 @@ public final class TrunkClient {
         return legs.getLegs();
     }
 
+    public boolean knowsNode(String nodeId) {
+        return links.knowsNode(nodeId);
+    }
+
     /** Returns whether this instance has the leg, or remembers its release. */
     public boolean knowsLeg(String legId) {
         return legs.findLeg(legId) != null || legs.isFinished(legId);

@@ -61,6 +61,10 @@ public final class TrunkLinks {
         return instanceId;
     }
 
+    boolean knowsNode(String nodeId) {
+        return nodeIds.contains(nodeId);
+    }
+
     TrunkMessage.Builder obtainBatch(String nodeId) {
         flushTask.requestRun();
         TrunkMessage.Builder batch = batches.computeIfAbsent(nodeId, _ -> TrunkMessage.newBuilder());

@@ -166,6 +166,18 @@ public final class SimulatedPhones {
         return cluster.getSites().getSite(machine.getId());
     }
 
+    /** An instance that was cut off while nodes were replaced learns their successors only from a node that it still knows. */
+    public void runUntilInstancesKnowMajority() {
+        cluster.runUntil(
+                () -> listTrunks().stream().allMatch(this::knowsMajority),
+                () -> "each instance knows a majority of the switch nodes");
+    }
+
+    private boolean knowsMajority(TrunkClient trunk) {
+        List<SimulatedNode> nodes = cluster.getNodes(Role.SWITCH);
+        return nodes.stream().map(SimulatedNode::getId).filter(trunk::knowsNode).count() > nodes.size() / 2;
+    }
+
     /** Gives {@code machine} the delays and cuts of {@code site}. */
     public void moveToSite(SimulatedMachine machine, String site) {
         cluster.addTrace(machine.getId() + " is in site " + site);

@@ -75,6 +75,7 @@ public final class FaultInjector {
         }
         List<SimulatedNode> disabledNodes = disks.getDamagedNodes();
         active.repairAll();
+        phones.runUntilInstancesKnowMajority();
         if (disabledNodes.isEmpty() && random.nextBoolean()) {
             network.isolateNodePartially();
             return;
