@@ -148,3 +148,23 @@ The same stages take 105 ms after a kill, with or without that warm-up. So cold 
 
 The feed leader's pause has the least margin. The feed has a leader after 314 ms and the SDK leaves after 366. Its 100 streams are open after about 480, and catching up takes the rest.
 A shorter probe would gain up to 50 ms, but would move streams in pauses that the servers tolerate, so it was not tried.
+
+### Results, and what stands in the way
+
+[The manual](../../docs/operators/performance.md#three-regions) has three runs of `three-sites` and one of `site-loss` on one machine, which held every limit. These are three runs each of the final code, with 0 violations.
+The wait is the total time in which the 32 virtual cores waited for their host.
+
+| Run | Wait, s | A switch node's kill; pause; isolation, ms | The feed leader's | Elections | Wait, s | `cluster-crash`, s |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1 | 7 | 180; 430; 399 | 178; 537; 508 | 196 | 0.5 | 4.6 |
+| 2 | 1 | 188; 434; 418 | 133; 508; 463 | 196 | 121 | **7.2** |
+| 3 | 52 | **272**; 436; **659** | 204; 522; 453 | 228 | 22 | 5.7 |
+
+| Miss | Evidence |
+| --- | --- |
+| The third `node-failure` | It was not traced. The misses coincide with the host's load, and a takeover is about 130 ms of mostly busy core threads. The isolation had 96 elections in place of 64, which fits a node that still led half of the paused node's shards. |
+| The second `cluster-crash` | It was not traced either. A restart is limited by CPU time, and this run had the longest wait. |
+| A p99 of 307-362 ms after central's kill, on 24 separate switch nodes | Only the 70 ms link is left, and a transfer crosses it six times: 210 ms, before any sync. The east's processes had restarted 28 s before. |
+| One of 371-449 ms in central's flapping there | The east had flapped 12 s before, so it had no shards, and the west took all of them and the feed. Nodes were degraded, one at 87% of its core thread, and 40 shards were handed off. Holding returns prolongs that imbalance. |
+
+The last two rows are from the logs of the first run on separate machines.
