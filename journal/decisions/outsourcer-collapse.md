@@ -42,3 +42,50 @@ All had 24 switch nodes of 3 cores, and gateways and generators of 8. Each is on
   That is too little for a default that would favor other processes of a shared machine.
 - The first test of the relay's swap passed without the fix. It needed more late relays than the old rule has swaps.
 - If every relay of the first level is late, no leaf is ahead of them, and neither rule helps. A simulation shows that; it is not fixed.
+
+## Where the time goes
+
+Latencies are p50 / p99 in ms, from an event's creation. The `outsourcer` column is 50 s of run 3, and the last one 290 s of `shift-change --scale 10` on 96 switch nodes.
+
+| Stage | Least possible | `shift-change`, 24 nodes | Three sites | `outsourcer` | Scale 10 |
+| --- | --- | --- | --- | --- | --- |
+| To the shard's commit | 3: a round trip and a sync | 4.1 / 23 | 40 / 71 | 4.3 / 30 | 4.9 / 36 |
+| Until a gateway has it | 8: three round trips and two syncs | 13 / 55 | 53 / 81 | 38 / 531 | 25 / 498 |
+| Until it is written to streams | 8 | 16 / 99 | 55 / 87 | 47 / 921 | 31 / 1,317 |
+| Action to a filtered consumer, whole run | 10, or 45 in three sites | 23 / 130 | 67 / 148, any group | 60 / 793 | 60 / 698 |
+
+Percent of the time in run 3, as median / p90 / highest machine:
+
+| | Switch | Feed's leader | Gateway | Generator |
+| --- | --- | --- | --- | --- |
+| Own code | 16 / 18 / 20 | 12 | 39 / 45 / 47 | 22 / 29 / 35 |
+| Own system calls | 5 / 5 / 6 | 4 | 8 / 9 / 9 | 5 / 6 / 7 |
+| Tunnel, interrupts and sampler | 32 / 34 / 40 | 12 | 18 / 20 / 22 | 23 / 26 / 29 |
+| Waiting for the disk | 1 | 1 | 0 / 1 / 1 | 0 |
+| Stolen | 1 / 3 / 13 | 2 | 1 / 5 / 10 | 0 / 1 / 5 |
+| Idle | 46 / 51 / 54 | 69 | 32 / 40 / 46 | 51 / 58 / 59 |
+| `core` thread, running | 51 / 54 / 55 | 50 | 49 / 56 / 58 | |
+| MB/s in; out, median | 12; 13 | 81; 74 | 39; 83 | 52; 9 |
+
+## What stands in the way
+
+| Miss | Measurement | Next step |
+| --- | --- | --- |
+| `outsourcer`, 0.8-1.1 s | In a typical 5 s, most gateways write within 50-200 ms at p99, and one to four have the feed 0.2-1 s late. On the slowest, the `core` thread runs 55-67% of the time and waits for a CPU 20-29%, so it gains only 4-6% on the feed. Of its time, 25% is decompression, 17% acknowledgments and 10% assigning offsets. | Decompress entries off the `core` thread. Compression is a quarter of the delivery threads' time, and one thread for each filter would share it. |
+| Scale 10, filtered streams at 0.7 s | Four of 12 gateways lost 25-40% of their CPU for 40 s or longer, and two had the feed 2-4.5 s late at times. On the three quietest, the p99 of delivery was mostly 50-270 ms. | Not isolated further |
+| Scale 10, unfiltered streams at up to 58 s | The three late generators were 14-25% idle for most of that time, with their consumer's thread queued up to 27%. Gateways were 48% idle, and reported full sockets. | Give those consumers machines of their own. That was not tried. |
+| `shift-change`, p50 23-26 ms and 13 cores | The switch nodes take 9.4-9.9 cores, 0.4 each, at 1,600 messages and 220 syncs a second. Five or six machines of each run lost over 20%. | Earlier builds had 18-21 ms and 11.4-11.9 cores on other hosts. No comparison on one set was made, so a regression is not ruled out. |
+| The p99 during central's loss | Only the link of 70 ms remains, and the p50 is then 145 ms. The p99 was 272-362 ms by generator on the two better sets, so one starved machine exceeds 300. While a second site flaps, one site owns all shards, and its nodes were 87-95% busy. | |
+| `backlog`, 5.4 and 7.6 s | Five gateways sent 162-214 MB/s each during the catch-up. The last streams were on a generator that had two unfiltered ones, or lost 44% of its CPU. | |
+
+`three-sites` took 17.1-17.8 server cores on one set of hosts and 15.1-15.7 on another. The last change of the warm-up was suspected, but the build before it took 16.8-17.2 on the first set.
+
+## Mistakes
+
+- The one run of `outsourcer` in three sites is void. Each site had eight generators, and those of the largest exceeded 20,000 file descriptors while their clients connected. Two of the other 16 ended with a `NoSuchElementException`, which was not diagnosed.
+- Only one run of a site's losses, and three of `three-sites`, had both the final code and fairly quiet hosts. The hosts' steal time rose under load, so a short CPU test did not predict it.
+
+## A drained site with two gateways
+
+On one machine each site has one gateway. With two, a drain stalled some Java streams for 5-8 s: each refusal made a stream choose the other local gateway, which is healthy by `/readyz`.
+After two refusals a stream now tries another site. The longest stall of three drains fell from 8.7 s to 1.6 and 0.9 s. Marking the gateway as degraded for the whole client was rejected, because it would delay the return after any short refusal by 15 s.
