@@ -76,7 +76,7 @@ Percent of the time in run 3, as median / p90 / highest machine:
 | Scale 10, unfiltered streams at up to 58 s | The three late generators were 14-25% idle for most of that time, with their consumer's thread queued up to 27%. Gateways were 48% idle, and reported full sockets. | Give those consumers machines of their own. That was not tried. |
 | `shift-change`, p50 23-26 ms and 13 cores | The switch nodes take 9.4-9.9 cores, 0.4 each, at 1,600 messages and 220 syncs a second. Five or six machines of each run lost over 20%. | Earlier builds had 18-21 ms and 11.4-11.9 cores on other hosts. No comparison on one set was made, so a regression is not ruled out. |
 | The p99 during central's loss | Only the link of 70 ms remains, and the p50 is then 145 ms. The p99 was 272-362 ms by generator on the two better sets, so one starved machine exceeds 300. While a second site flaps, one site owns all shards, and its nodes were 87-95% busy. | |
-| `backlog`, 5.4 and 7.6 s | Five gateways sent 162-214 MB/s each during the catch-up. The last streams were on a generator that had two unfiltered ones, or lost 44% of its CPU. | |
+| `backlog`, 5.4 and 7.6 s | Five gateways sent a median of 162 MB/s, and up to 214, during the catch-up. The last streams were on a generator that had two unfiltered ones, or lost 44% of its CPU. | |
 
 `three-sites` took 17.1-17.8 server cores on one set of hosts and 15.1-15.7 on another. The last change of the warm-up was suspected, but the build before it took 16.8-17.2 on the first set.
 
