@@ -46,4 +46,5 @@ Most failures need a trunk's fault, so about 25,000 more seeds ran from 0a456367
 | A correction is missing | 837224, 838345 at 10eb4a65 | The simulation: an instance handed off a peer whose record an estimate awaited, and exited. That peer had been split off, or had no phone yet. | It reports those records as lost too. The estimate stays final, as the manual says. |
 
 One of the seeds 600000 to 619999 failed at 78e96213. In 613533, an instance was cut off while two of its three switch nodes were replaced, and the lasting fault then hit the third.
-No trunk can reach nodes whose addresses it never got, so the test required the impossible. The lasting faults now start once each instance knows a majority of the switch nodes, which it must learn within the usual minute.
+No trunk can reach nodes whose addresses it never got, so the test required the impossible. The lasting faults of nodes now start once each instance knows a majority of the switch nodes, which it must learn within the usual minute.
+Two reviews (models) found that slightly looser than the minimum, which is one known node that the fault spares.

@@ -94,7 +94,11 @@ final class FeedCluster {
 
     /** Activates format 4, which a backfill needs, on the running replicas and on later ones. */
     FeedCluster activateFormat4() {
-        activeFormat = 4;
+        return activateFormat(4);
+    }
+
+    FeedCluster activateFormat(int format) {
+        activeFormat = format;
         nodes.getActiveNodes()
                 .forEach(node -> node.environment().network().getFormats().raiseActiveFormat(activeFormat));
         return this;

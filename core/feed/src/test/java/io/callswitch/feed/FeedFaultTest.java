@@ -10,11 +10,19 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.random.RandomGenerator;
 import java.util.stream.LongStream;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Random faults under traffic. {@code -Dfeed.seeds=N} runs more seeds. */
+@ParameterizedClass
+@ValueSource(ints = {3, 4})
 class FeedFaultTest {
+    @Parameter
+    int format;
+
     private int flippedBitCount;
 
     static LongStream getSeeds() {
@@ -25,7 +33,7 @@ class FeedFaultTest {
     @MethodSource("getSeeds")
     void everyReplicaEndsWithEachEventOnceAndEveryConfirmedCursor(long seed) {
         boolean expiresEvents = seed % 2 == 1;
-        var cluster = new FeedCluster(seed, FeedCluster.SMALL_SETTINGS).activateFormat4();
+        var cluster = new FeedCluster(seed, FeedCluster.SMALL_SETTINGS).activateFormat(format);
         if (expiresEvents) {
             cluster.setRetention(2_000_000, 100_000);
         }

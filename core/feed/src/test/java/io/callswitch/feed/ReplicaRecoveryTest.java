@@ -16,13 +16,20 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
+@ParameterizedClass
+@ValueSource(ints = {3, 4})
 class ReplicaRecoveryTest {
+    @Parameter
+    int format;
+
     @Test
     void journalOfAHeldCallIsEmptyAndNotTruncated() {
-        var cluster = new FeedCluster(1, FeedCluster.SMALL_SETTINGS).activateFormat4();
+        var cluster = new FeedCluster(1, FeedCluster.SMALL_SETTINGS).activateFormat(format);
         cluster.publisher.setStopped(0, true);
         String callId = cluster.script.joinCalls(cluster.script.createCall(1), cluster.script.createCall(0));
         cluster.runUntil(() -> cluster.publisher.isCommitted(1));
@@ -37,7 +44,7 @@ class ReplicaRecoveryTest {
 
     @Test
     void fullHoldbackQueuePausesOnlyTheShardsThatWait() {
-        var cluster = new FeedCluster(1, FeedCluster.SMALL_SETTINGS).activateFormat4();
+        var cluster = new FeedCluster(1, FeedCluster.SMALL_SETTINGS).activateFormat(format);
         cluster.publisher.setStopped(0, true);
         for (int count = 0; count < 100; count++) {
             cluster.script.joinCalls(cluster.script.createCall(1), cluster.script.createCall(0));
@@ -59,7 +66,7 @@ class ReplicaRecoveryTest {
 
     @Test
     void deposedLeaderNeitherExposesItsSuffixNorAnswersReads() {
-        var cluster = new FeedCluster(2, FeedCluster.SMALL_SETTINGS).activateFormat4();
+        var cluster = new FeedCluster(2, FeedCluster.SMALL_SETTINGS).activateFormat(format);
         String leaderId = cluster.getLeaderId();
         cluster.simulation
                 .getNetwork()
@@ -82,7 +89,7 @@ class ReplicaRecoveryTest {
 
     @Test
     void powerLossAfterCompactionLosesNoEventThatTheStoreHadNotSynced() {
-        var cluster = new FeedCluster(8, FeedSettings.createDefault()).activateFormat4();
+        var cluster = new FeedCluster(8, FeedSettings.createDefault()).activateFormat(format);
         cluster.publishRandomActions(3000);
         cluster.simulation.runFor(1_000_000);
         cluster.nodes.getNodeIds().forEach(nodeId -> cluster.getMachine(nodeId).losePower());
@@ -94,7 +101,7 @@ class ReplicaRecoveryTest {
 
     @Test
     void refusesCompactionUntilTheEventsOfTheSnapshotAreSynced() {
-        var cluster = new FeedCluster(8, FeedSettings.createDefault(), 1, 0).activateFormat4();
+        var cluster = new FeedCluster(8, FeedSettings.createDefault(), 1, 0).activateFormat(format);
         cluster.publishRandomActions(20);
         StateMachine machine = cluster.getStateMachine("gateway-1");
         SimulatedDisk disk = cluster.getMachine("gateway-1").getDisk();
@@ -114,7 +121,7 @@ class ReplicaRecoveryTest {
 
     @Test
     void voterThatMissesEventsDoesNotCountTowardAMajority() {
-        var cluster = new FeedCluster(9, FeedCluster.SMALL_SETTINGS, 3, 0).activateFormat4();
+        var cluster = new FeedCluster(9, FeedCluster.SMALL_SETTINGS, 3, 0).activateFormat(format);
         cluster.getMachine("gateway-3").crash();
         cluster.publishRandomActions(3000);
         cluster.simulation.runFor(1_000_000);
@@ -136,7 +143,7 @@ class ReplicaRecoveryTest {
 
     @Test
     void voterCopiesEventsFromALeaderThatItsSnapshotDoesNotList() {
-        var cluster = new FeedCluster(9, FeedCluster.SMALL_SETTINGS).activateFormat4();
+        var cluster = new FeedCluster(9, FeedCluster.SMALL_SETTINGS).activateFormat(format);
         var firstLeaderLog = cluster.nodes.getNode("gateway-1").replication().getLog(Groups.FEED);
         cluster.getMachine("gateway-3").crash();
         cluster.getMachine("gateway-4").crash();
@@ -159,7 +166,7 @@ class ReplicaRecoveryTest {
 
     @Test
     void emptyVoterCopiesEveryEventBeforeItsPromotion() {
-        var cluster = new FeedCluster(3, FeedCluster.SMALL_SETTINGS).activateFormat4();
+        var cluster = new FeedCluster(3, FeedCluster.SMALL_SETTINGS).activateFormat(format);
         cluster.publishRandomActions(3000);
         cluster.simulation.runFor(1_000_000);
         cluster.getMachine("gateway-2").crash();
@@ -179,7 +186,7 @@ class ReplicaRecoveryTest {
 
     @Test
     void emptyReplicaCopiesWholeSegmentsExceptADamagedOne() {
-        var cluster = new FeedCluster(5, FeedCluster.SMALL_SETTINGS).activateFormat4();
+        var cluster = new FeedCluster(5, FeedCluster.SMALL_SETTINGS).activateFormat(format);
         cluster.publishRandomActions(3000);
         cluster.simulation.runFor(1_000_000);
         cluster.getMachine("gateway-4").crash();
@@ -206,7 +213,7 @@ class ReplicaRecoveryTest {
 
     @Test
     void copyFinishesAlthoughEverySegmentLosesAReply() {
-        var cluster = new FeedCluster(5, FeedCluster.SMALL_SETTINGS).activateFormat4();
+        var cluster = new FeedCluster(5, FeedCluster.SMALL_SETTINGS).activateFormat(format);
         cluster.publishRandomActions(3000);
         cluster.simulation.runFor(1_000_000);
         cluster.getMachine("gateway-4").crash();
@@ -227,7 +234,7 @@ class ReplicaRecoveryTest {
 
     @Test
     void rebuiltReplicaKnowsLiveCallsAndLineageWhoseEventsHaveExpired() {
-        var cluster = new FeedCluster(4, FeedCluster.SMALL_SETTINGS).activateFormat4();
+        var cluster = new FeedCluster(4, FeedCluster.SMALL_SETTINGS).activateFormat(format);
         cluster.setRetention(1_000_000, 1 << 30);
         String ancestorId = cluster.script.createCall(0);
         String descendantId = cluster.script.joinCalls(cluster.script.createCall(1), ancestorId);
@@ -258,7 +265,7 @@ class ReplicaRecoveryTest {
     @ParameterizedTest
     @ValueSource(ints = {1, 4})
     void replicasRepairDifferentCorruptSegmentsFromEachOther(int damagedNodeCount) {
-        var cluster = new FeedCluster(5, FeedCluster.SMALL_SETTINGS).activateFormat4();
+        var cluster = new FeedCluster(5, FeedCluster.SMALL_SETTINGS).activateFormat(format);
         publishShortCalls(cluster);
         List<String> damagedNodeIds = cluster.nodes.getNodeIds().subList(0, damagedNodeCount);
         damagedNodeIds.forEach(nodeId -> corruptSegment(cluster, nodeId, 2 * damagedNodeIds.indexOf(nodeId)));
@@ -273,7 +280,7 @@ class ReplicaRecoveryTest {
 
     @Test
     void eventsLostOnEveryReplicaExpireCursorsInsteadOfBeingSkipped() {
-        var cluster = new FeedCluster(6, FeedCluster.SMALL_SETTINGS, 1, 0).activateFormat4();
+        var cluster = new FeedCluster(6, FeedCluster.SMALL_SETTINGS, 1, 0).activateFormat(format);
         var client = new SubscriptionClient(cluster, "gateway-1");
         client.openConnection();
         publishShortCalls(cluster);
@@ -292,7 +299,7 @@ class ReplicaRecoveryTest {
 
     @Test
     void replicaWithoutALeaderStaysAvailableForLongerWhileAllGatewaysAreOverloaded() {
-        var cluster = new FeedCluster(7, FeedCluster.SMALL_SETTINGS).activateFormat4();
+        var cluster = new FeedCluster(7, FeedCluster.SMALL_SETTINGS).activateFormat(format);
         FeedReplica feed = cluster.getFeed("gateway-4");
         feed.setGatewaysOverloaded(true);
         cluster.simulation.getNetwork().isolate("gateway-4");
@@ -305,7 +312,7 @@ class ReplicaRecoveryTest {
 
     @Test
     void gatewayWithAStalledDiskBecomesUnavailableAndCostsOnlyItself() {
-        var cluster = new FeedCluster(7, FeedCluster.SMALL_SETTINGS).activateFormat4();
+        var cluster = new FeedCluster(7, FeedCluster.SMALL_SETTINGS).activateFormat(format);
         cluster.getMachine("gateway-4").getDisk().setStalled(true);
         cluster.script.runRandomActions(cluster.simulation.getRandom(), 2000);
         cluster.runUntil(

@@ -156,6 +156,10 @@ public final class BugHooks {
         return acknowledged || isActive(PlantedBug.RELEASE_BARRIER_EARLY);
     }
 
+    public static boolean skipCorrection(boolean correctable) {
+        return correctable && !isActive(PlantedBug.SKIP_CORRECTION);
+    }
+
     public static boolean assumeCleared(boolean cleared) {
         return cleared || isActive(PlantedBug.OMIT_BARRIER_FROM_LIST);
     }

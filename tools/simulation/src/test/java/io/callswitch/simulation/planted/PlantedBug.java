@@ -49,6 +49,10 @@ public enum PlantedBug {
             "JOIN_BEFORE_SOURCE",
             List.of(PARTITION, CRASH),
             Site.afterCall("feed.sequencer.HoldbackQueue", "getLastEventIndex", "ignoreLastEventIndex")),
+    SKIP_CORRECTION(
+            "and corrections for \\[c",
+            List.of(TRUNK_CUT, TRUNK_PAUSE, TRUNK_HANDOFF),
+            Site.afterCall("calls.correction.BillCorrections", "getCorrectable", "skipCorrection")),
     RELEASE_BARRIER_EARLY(
             "PARTITION_BEFORE_ANCESTOR",
             List.of(CRASH),
