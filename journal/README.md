@@ -161,6 +161,7 @@ the code and names the tests of its time; [the manual](../README.md#documentatio
 [simulation](decisions/simulation.md),
 [replication-simulation](decisions/replication-simulation.md),
 [audit](decisions/audit.md),
+[audit-of-0.4.0](decisions/audit-of-0.4.0.md),
 [checker-throughput](decisions/checker-throughput.md),
 [checking-corrections](decisions/checking-corrections.md),
 [load-generator](decisions/load-generator.md),
