@@ -180,5 +180,6 @@ the code and names the tests of its time; [the manual](../README.md#documentatio
 [test-duration](decisions/test-duration.md),
 [design-review](decisions/design-review.md),
 [dependency-review](decisions/dependency-review.md),
+[release-checks-0.4.0](decisions/release-checks-0.4.0.md),
 [manual-review](decisions/manual-review.md),
 [safety-review](decisions/safety-review.md)
