@@ -7,6 +7,7 @@ All packets between a running instance and the nodes were dropped for 26 s, with
 
 Four nodes closed the instance's connection after 5 s, for lack of pings. The two others had just restarted after a drain, on starved CPUs, and closed it after 8 to 11 s.
 The first legs ended about 2 s after that. The unverified guess is that one of those two took its own timeout for a close by the instance.
+`Instance.recordDisconnection` does not know which side closed. It infers an exit from a small `linkInactiveMicros`, which may lag on a starved node, and `relayHeartbeats` passes that exit to every other node.
 
 ```sh
 npm run faults --workspace tools/audit -- --output /tmp/audit-6 --faults drain_site --rounds 8 --overlapping-faults time_out_trunk
