@@ -36,3 +36,4 @@ These runs have default nodes, of later builds. Each row is one run.
 **No size makes 200,000 events/s hold, and a pause is not harmless**: an unfiltered stream gets 4.7 MB in 35 ms, which is about what its socket holds. Once every unfiltered stream lags, the checker
 keeps each command and signal until its event arrives. More then survives each collection, the pauses double, and the old generation fills within a minute.
 G1 was not compared with Shenandoah at scale 7 on one build, so its own share of that run's result is not known.
+The shipped size is 400 MiB, the only one that has a run at a rate that holds.

@@ -30,7 +30,8 @@ The machine is four fifths idle, so an action mostly waits: for its round of 3 m
 
 **The slowest 1% arises on the switch nodes**, whose commit has a tail 3 ms longer than in 0.3.0; the later stages add less to the p99 than they did. Its cause is not isolated. There are two suspects:
 
-- The options that [stop the compiler's speculation](surges-with-no-idle-cpu.md). A profiled run before them, on another machine, had a p99 of 11.3 ms on 3.67 cores, and 4.9 ms to the commit. No run compares them alone.
+- The options that [stop the compiler's speculation](surges-with-no-idle-cpu.md). A profiled run before them, on another machine, had a p99 of 11.3 ms on 3.67 cores, and 4.9 ms to the commit. Three alternating pairs of 8 s were inconclusive: without the options, a p99 of 11.0, 12.8 and 13.4 ms on 3.6, 4.3 and 4.3 cores; with them, 11.5, 17.6 and 12.9 ms on 3.8, 4.7 and 4.0.
+  That machine's speed drifted by a fifth between runs, so the options stay.
 - The `core` thread's load. Rounds are fixed, so a thread that is 63% busy overruns more of them. A build without those options had [the same tail](profile-of-one-machine.md#at-25000-eventss) on a machine where it took 70-80 µs.
 
 **What stands in the way of the Kafka targets**, a p99 of 9 ms on 3 cores: a quarter of the CPU time must go, and a longer round, the one large lever, raises the p99. That profiled run has no item to remove:
