@@ -170,6 +170,25 @@ class CorrectionScenariosTest {
         scenario.simulation.getNetwork().heal();
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2})
+    void keepsLegsOfSilentInstanceWhoseConnectionStalledNodeCloses(int nodeIndex) {
+        originateCall("100");
+        runSeconds(2);
+        SimulatedNode node = scenario.cluster.getNodes().get(nodeIndex);
+        node.getMachine().pause();
+        runSeconds(1);
+        scenario.simulation.getNetwork().isolate(TRUNK_ID);
+        runSeconds(5);
+
+        scenario.simulation.getNetwork().resetConnection(node.getId(), TRUNK_ID, 60 * SECOND_MICROS);
+        node.getMachine().resume();
+        runSeconds(20);
+
+        assertThat(scenario.getEvents(EventType.LEG_HANGUP)).isEmpty();
+        scenario.simulation.getNetwork().heal();
+    }
+
     @Test
     void correctsBillAfterItsCallHasExpired() {
         CommandResult call = originateCall("talk-10000");

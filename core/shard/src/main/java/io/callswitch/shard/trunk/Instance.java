@@ -68,6 +68,7 @@ final class Instance {
     private long startedAtMicros = NEVER;
     private long lastMessageMicros = NEVER;
     private long closedAtMicros = NEVER;
+    private long lastDirectMessageMicros = LONG_AGO;
     private boolean reconnected;
 
     Instance(InstanceKey key, long initialInactiveMicros) {
@@ -173,7 +174,8 @@ final class Instance {
     }
 
     /** A link that was silent gets the time to bring a report. */
-    void recordDirectMessage() {
+    void recordDirectMessage(long nowMicros) {
+        lastDirectMessageMicros = nowMicros;
         unansweredMicros = isInboundLinked() ? unansweredMicros : 0;
         linkInactiveMicros = 0;
     }
@@ -193,8 +195,9 @@ final class Instance {
         reconciled = false;
     }
 
+    /** Ticks lag on a starved node, whose own timeout may have closed a silent connection, so this uses the monotonic time. */
     void recordDisconnection(long nowMicros) {
-        if (isLinked() && linkInactiveMicros < CLOSE_TOLERANCE_MICROS) {
+        if (isLinked() && nowMicros - lastDirectMessageMicros < CLOSE_TOLERANCE_MICROS) {
             recordExit(nowMicros);
         }
     }

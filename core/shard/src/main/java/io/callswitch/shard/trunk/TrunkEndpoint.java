@@ -22,6 +22,7 @@ import io.callswitch.runtime.Channel;
 import io.callswitch.runtime.CycleEndTask;
 import io.callswitch.runtime.Environment;
 import io.callswitch.runtime.Network;
+import io.callswitch.runtime.Scheduler;
 import io.callswitch.shard.ShardSettings;
 import io.callswitch.shard.proto.TrunkProgress;
 import io.callswitch.shard.routing.Attempt;
@@ -54,6 +55,7 @@ public final class TrunkEndpoint {
     private final ClusterView cluster;
     private final ShardSettings settings;
     private final TrunkStatistics.Recorder statistics;
+    private final Scheduler scheduler;
     private final TrunkTable table;
     private final TrunkLinks links;
     private final DirectiveBatches batches;
@@ -77,6 +79,7 @@ public final class TrunkEndpoint {
         this.cluster = cluster;
         this.settings = settings;
         this.statistics = statistics.createRecorder(environment.scheduler(), loopIndex);
+        this.scheduler = environment.scheduler();
         this.table = new TrunkTable(cluster, owners, this.statistics);
         this.links = new TrunkLinks(environment, replication);
         this.batches = new DirectiveBatches(environment.scheduler(), settings.resendMicros());
@@ -261,7 +264,7 @@ public final class TrunkEndpoint {
     /** Runs once a tick. */
     public void checkTimeouts() {
         batches.checkTimeouts();
-        table.checkTimeouts(settings.tickMicros());
+        table.checkTimeouts(settings.tickMicros(), scheduler.getMonotonicMicros());
         long elapsedMicros = ++tickCount * settings.tickMicros();
         if (elapsedMicros % ProgressReports.POLL_INTERVAL_MICROS < settings.tickMicros()) {
             table.streamInstances().forEach(reports::pollIfDue);

@@ -44,7 +44,7 @@ record TrunkReceiver(
     @Override
     public void onDisconnected(String peerId) {
         Instance instance = table.findByConnection(peerId);
-        if (instance != null) {
+        if (instance != null && !table.hasStalled(getNowMicros())) {
             instance.recordDisconnection(getNowMicros());
         }
     }
@@ -80,7 +80,7 @@ record TrunkReceiver(
 
     private void handleDirectMessage(Trunk trunk, Instance instance, TrunkMessage message) {
         trunk.recordMessage(instance, getNowMicros());
-        instance.recordDirectMessage();
+        instance.recordDirectMessage(getNowMicros());
         if (message.hasHeartbeat()) {
             // The bound precedes the directives that the heartbeat causes.
             links.obtainMessage(instance, 0)

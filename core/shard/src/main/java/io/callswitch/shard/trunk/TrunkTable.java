@@ -30,6 +30,9 @@ final class TrunkTable {
 
     private static final int MAX_DEAD_INSTANCE_COUNT = 1024;
 
+    private static final long MIN_STALL_MICROS = 2_000_000;
+    private static final long NO_TICK = Long.MIN_VALUE / 2;
+
     private final ClusterView cluster;
     private final TrunkEndpoint.Owners owners;
     private final TrunkStatistics.Recorder statistics;
@@ -41,6 +44,9 @@ final class TrunkTable {
 
     /** The time online since this node could last reach a trunk that is not in {@link #trunksByName}. */
     private long untrackedInactiveMicros;
+
+    private long lastTickMicros = NO_TICK;
+    private long stallEndMicros = NO_TICK;
 
     TrunkTable(ClusterView cluster, TrunkEndpoint.Owners owners, TrunkStatistics.Recorder statistics) {
         this.cluster = cluster;
@@ -135,8 +141,17 @@ final class TrunkTable {
         }
     }
 
+    /** Returns whether the loop has just stalled, so that a message and the end of its connection may have been seconds apart. */
+    boolean hasStalled(long nowMicros) {
+        return nowMicros - lastTickMicros > MIN_STALL_MICROS || nowMicros - stallEndMicros < MIN_STALL_MICROS;
+    }
+
     /** Runs once a tick. */
-    void checkTimeouts(long tickMicros) {
+    void checkTimeouts(long tickMicros, long nowMicros) {
+        if (nowMicros - lastTickMicros > MIN_STALL_MICROS && lastTickMicros != NO_TICK) {
+            stallEndMicros = nowMicros;
+        }
+        lastTickMicros = nowMicros;
         untrackedInactiveMicros = cluster.isOnline() ? untrackedInactiveMicros + tickMicros : 0;
         for (Trunk trunk : List.copyOf(getTrunks())) {
             for (Instance instance : trunk.listWithPlaceholders()) {
