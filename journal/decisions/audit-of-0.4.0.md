@@ -44,7 +44,7 @@ All ran on six cores of a machine with a load average of 90 to 160 on 32 cores, 
 | A3 | On slow or lossy links, a rebuilt sequencer was not ready for over 5 minutes | Fixed in 64811900, with a simulated test. Run 3's lossy links were not repeated. |
 | A4 | On 8d8f370b, ten loops of `park` took a tenant with `max_calls` 20 to 27 calls, and a new tenant's first calls were once refused below that limit | Not reproduced or diagnosed. Both fit the manual's exceptions for a silent allocator. |
 | A5 | A node that stops during a flood can log one error, "Failed to submit a listener notification task" | Open; no client saw an effect |
-| A6 | In run 10, a trunk instance that was only cut off counted as exited, and lost 73 legs after 12 to 15 s of a `trunk_timeout` of 20 s | [Open](../bugs/audit-6-cut-instance-taken-for-exited.md) |
+| A6 | In run 10, a trunk instance that was only cut off counted as exited, and lost 73 legs after 12 to 15 s of a `trunk_timeout` of 20 s | [Fixed after the audit](../bugs/audit-6-cut-instance-taken-for-exited.md) |
 
 ## The audit of 78e96213
 
