@@ -55,6 +55,18 @@ The warm-up alone leaves 200 traps, because its one node forwards and replicates
 
 The lower priority is not shipped. It needs `-XX:ThreadPriorityPolicy=1`, which raises other threads' priorities for root, and a compiler that waits for a CPU can delay a safepoint. On the withholding host it showed no gain.
 
+## Result
+
+[Performance](../../docs/operators/performance.md#overload) has the final runs. `overload` has a p99 of 135 to 161 ms, and `noisy-tenant` 173 to 239 with no refusal of the other tenant. These stand in the way of the rest:
+
+| Miss | What the runs show |
+| --- | --- |
+| The lowest rate is 0.75 to 0.79 of the highest | The rate wanders between 32,000 and 44,000 events/s with no trend. In the traces, low seconds had a collection, and admission holds the delay by refusing more. |
+| The highest rate is 43,000 against 50,600 for 0.3.0, in one run of it | The peak takes 7 to 15% more CPU than in 0.3.0, and the servers leave 0.4 cores idle to hold the delay. A higher `overload_delay` would use some of the p99's margin, and was not tried. |
+| The p99 at ten times the capacity | The surge's first two seconds have 260 to 750 ms. The warm-up's gain did not show clearly: the first second had 258, 396 and 545 ms with it, and 384 without. |
+
+Three pairs of `shift-change` with and without speculation differed by less than their machine drifted.
+
 ## Wrong guesses
 
 | Guess | Finding |
