@@ -68,9 +68,19 @@ In runs 9 to 11, no event was lost, repeated or reordered, no command ran twice,
 | Tenants' limits through a kill and a pause | **No verdict.** The new cluster's shards were offline for about 10 s, 160 creations were still refused or unanswered after 40 s, and the script crashed. It had passed on 8d8f370b. A tenant's fallbacks then ran 18% above its byte limit, beside a node that the crash had left paused. |
 | 85 of the audit's tests: contract, quotas, expiry, recovery, stored releases and trunk instances | **2 failed.** `slow/trunk-instances.test.ts` found too few phones on the new instances, probably because its 30 s calls ended first. The restore of 0.2.0's backup timed out on a stream that the test does not reconnect. That passed in one later run alone, which does not show the cause. |
 
+## After the fix of A6
+
+The author of that fix, and not the auditor, ran these on d58a9243, the release's code.
+
+| Check | Result |
+| --- | --- |
+| Four drains of a site, overlapping with three cuts that outlast `trunk_timeout` | 56,747 events and 38,570 actions with no violation. All 66 estimates were corrected, and no node logged an exit. The old code was not run with these faults. |
+| `slow/trunk-instances.test.ts`, on a less busy machine | Passed |
+| `./callswitch simulate --seed 600000 --runs 20000` | All passed, after [the fixes](../bugs/failing-seeds.md) that earlier runs of this and other ranges led to |
+
 ## Not checked
 
 - Every row of the list of promises that says None, above all latencies, the peak load, wrong clocks, TLS and the SIP adapter
 - Power loss: a kill keeps the page cache
 - That a lost leg lasted its whole `trunk_timeout`. `trunk_leg` requires only a fault that can last so long, and found A6 by its side effect.
-- The later commit f1c96489, which adds an accessor to the trunk client
+- The whole audit on the two later changes of product code: an accessor in the trunk client, and the fix of A6
